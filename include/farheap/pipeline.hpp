@@ -98,8 +98,11 @@ class Pipeline {
         Visit& visit = visits[i];
         Typed::check_has_call(visit.writes);
         std::string& scratch = key_bytes[std::min(i, key_bytes.size() - 1)];
-        untyped[i] = {detail::bytes_of_key<K>(visit.key, scratch), Typed::pack(visit.note), this,
-                      visit.writes};
+        detail::VisitRequest& request = untyped[i];
+        request.key = detail::bytes_of_key<K>(visit.key, scratch);
+        request.note = Typed::pack(visit.note);
+        request.batch = this;
+        request.writes = visit.writes;
       }
       requests = untyped;
     }

@@ -61,6 +61,10 @@ class Work : public std::enable_shared_from_this<Work> {
   /// The body of a call's task.
   virtual void run() {}
 
+  struct WriteInLine : PlaceInLine {
+    Work* write = nullptr;
+  };
+
   const Kind kind_;
   std::shared_ptr<runtime::LoopDriver> loop_;
   /// Its deadline, and a serial number.
@@ -68,7 +72,7 @@ class Work : public std::enable_shared_from_this<Work> {
   std::function<void()> waiter_;
   /// These two are a write's.
   Target target_;
-  bool awaits_turn_ = false;
+  WriteInLine in_line_;
   /// These four are a batch's.
   std::exception_ptr batch_error_;
   bool has_unmade_write_ = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <exception>
@@ -17,6 +18,7 @@ namespace farheap {
 namespace runtime {
 class Batches;
 class KeyLines;
+class LineStarter;
 }  // namespace runtime
 
 /// What became of one of a `Pipeline`'s visits.
@@ -34,13 +36,35 @@ namespace detail {
 
 struct VisitBatch;
 
-struct VisitRequest {
+/// A visit's or a write's place among its thread's calls on one key. Only the runtime uses it.
+struct PlaceInLine {
+  enum class Stage : std::uint8_t {
+    /// Its starter has it in hand.
+    kFree,
+    kWaiting,
+    kSent,
+  };
+
+  std::uint64_t line = 0;
+  PlaceInLine* earlier = nullptr;
+  PlaceInLine* later = nullptr;
+  /// For the last of a line: the last of the next line in its bucket.
+  PlaceInLine* next_line = nullptr;
+  runtime::LineStarter* starter = nullptr;
+  std::chrono::steady_clock::time_point waits_since;
+  /// These two are a sent visit's: its place on a ring, and whom that leads to.
+  std::uint16_t ring_place = 0;
+  std::uint8_t sent_to = 0;
+  Stage stage = Stage::kFree;
+};
+
+struct VisitRequest : PlaceInLine {
+  bool writes = false;
+  VisitOutcome outcome = VisitOutcome::kFailed;
   std::string_view key;
   /// The note, or the address of one that does not fit.
   std::uint64_t note = 0;
   VisitBatch* batch = nullptr;
-  bool writes = false;
-  VisitOutcome outcome = VisitOutcome::kFailed;
 };
 
 struct VisitBatch {
@@ -58,6 +82,8 @@ struct VisitBatch {
   std::span<VisitRequest> requests;
   std::exception_ptr error;
   std::size_t unfinished = 0;
+  /// Its visits must wait for writes that were dropped on another loop, which takes a task.
+  bool follows_dropped_write = false;
   bool has_timed_out = false;
   bool has_expired = false;
   /// Such an error gives way to any other, since the outcomes tell of it too.

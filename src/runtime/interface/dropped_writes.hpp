@@ -46,6 +46,7 @@ class DroppedWrites {
   static void add(const std::shared_ptr<Source>& loop);
   static void remove(const Source& loop);
 
+  static bool may_precede_any() { return may_have_any; }
   static bool precede(const Use& use) { return may_have_any && precede_slowly(use); }
   static void await(const Use& use) {
     if (may_have_any) [[unlikely]]

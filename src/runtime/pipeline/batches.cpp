@@ -23,76 +23,73 @@ Batches::Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, c
       membership_(handle, calls, visitor, thread_number_),
       is_in_loop_(lines_of_loop != nullptr),
       lines_(is_in_loop_ ? lines_of_loop : std::make_shared<KeyLines>()),
-      dispatcher_(space_, heap_.deal(), membership_),
+      settled_(*lines_, *this),
+      dispatcher_(space_, heap_.deal(), membership_, settled_),
       errands_(space_, membership_, calls, Scheduler::pins().thread()),
-      settled_(*lines_, &unwrap(handle)),
       stragglers_(handle, calls, visitor, settled_) {}
 
 // Only `exit` leaves any.
 Batches::~Batches() {
-  lines_->withdraw_if(*this, [](const KeyLines::Waiter&) { return true; });
+  for (KeyLines::Place* place : lines_->all_of(*this)) lines_->leave(*place);
+}
+
+bool Batches::follows_dropped_write(const detail::VisitBatch& batch) const {
+  return std::ranges::any_of(batch.requests, [this](const detail::VisitRequest& request) {
+    const DroppedWrites::Use use{.space = &space_, .key = request.key, .lines = lines_.get()};
+    if (!is_in_loop_) DroppedWrites::await(use);
+    return is_in_loop_ && DroppedWrites::precede(use);
+  });
+}
+
+[[gnu::flatten]] void Batches::enter_lines(std::span<detail::VisitRequest> requests) {
+  for (detail::VisitRequest& request : requests) {
+    const std::uint64_t hash = request.key.size() == VisitLine::kShortKeyBytes
+                                   ? space_.hash({request.key.data(), VisitLine::kShortKeyBytes})
+                                   : space_.hash(request.key);
+    lines_->enter(request, KeyLines::line_of(space_, hash), *this);
+  }
 }
 
 void Batches::start(detail::VisitBatch& batch) {
   space_.check_open();
-  bool follows_dropped_write = false;
   for (const detail::VisitRequest& request : batch.requests) {
     if (request.key.size() > kMaxKeyBytes) [[unlikely]]
       check_sizes(request.key, 0);
-    const DroppedWrites::Use use{.space = &space_, .key = request.key, .lines = lines_.get()};
-    if (!is_in_loop_) DroppedWrites::await(use);
-    follows_dropped_write |= is_in_loop_ && DroppedWrites::precede(use);
   }
-  if (follows_dropped_write) stragglers_.note_behind_dropped_writes(batch);
+  batch.follows_dropped_write = DroppedWrites::may_precede_any() && follows_dropped_write(batch);
   batch.unfinished = batch.requests.size();
   batch.has_timed_out = batch.has_expired = false;
-  if (batch.requests.empty()) settled_.batches.push_back(&batch);
-  bool extends_run = false;
-  for (detail::VisitRequest& request : batch.requests) {
-    const bool begins =
-        lines_->enter({settled_.container, request.key}, {this, &request, request.writes});
-    if (begins && extends_run) {
-      unsent_.back() = {unsent_.back().data(), &request + 1};
-    } else if (begins) {
-      start_in_turn(&request);
-    }
-    extends_run = begins && !follows_dropped_write;
+  if (batch.requests.empty()) return settled_.batches.push_back(&batch);
+  lines_->reserve(batch.requests.size());
+  if (batch.follows_dropped_write) [[unlikely]] {
+    stragglers_.note_behind_dropped_writes(batch);
+    enter_lines(batch.requests);
+    for (detail::VisitRequest& request : batch.requests) settled_.give_up(request);
+    return;
   }
+  unsent_.push_back(batch.requests);
+  enter_lines(batch.requests);
 }
 
-void Batches::start_in_turn(void* call) {
-  auto* const request = static_cast<detail::VisitRequest*>(call);
-  if (stragglers_.is_behind_dropped_writes(*request->batch)) [[unlikely]]
-    return settled_.given_up.push_back(request);
-  unsent_.emplace_back(request, 1);
-}
-
-// So that the visits of one key do not add up their timeouts.
-void Batches::fail_overdue_in_line() {
-  const std::exception_ptr error = std::exchange(settled_.timeout, nullptr);
-  const Instant now = Clock::now();
-  lines_->withdraw_if(*this, [&](const KeyLines::Waiter& waiter) {
-    if (now - waiter.since < heap_.timeout()) return false;
-    auto& request = *static_cast<detail::VisitRequest*>(waiter.call);
-    request.batch->note_error(error);
-    settled_.finish_withdrawn(request, VisitOutcome::kFailed);
-    return true;
-  });
+void Batches::start_in_turn(detail::PlaceInLine& place) {
+  auto& request = static_cast<detail::VisitRequest&>(place);
+  if (request.batch->follows_dropped_write) [[unlikely]]
+    return settled_.give_up(request);
+  unsent_.emplace_back(&request, 1);
 }
 
 // It goes by the time of the last turn, so that nothing is overdue for the thread's own absence.
 void Batches::settle() {
   // Once it is closed, the ordinary calls say why.
-  space_.is_open() ? dispatcher_.settle(turn_began_, false, settled_) : give_up_all();
+  space_.is_open() ? dispatcher_.settle(turn_began_, false) : give_up_all();
   stragglers_.take_on_given_up();
   if (!is_in_loop_) stragglers_.poll();  // A loop runs them, since one of its own may end this.
-  if (settled_.timeout) fail_overdue_in_line();
 }
 
 void Batches::give_up_all() {
-  dispatcher_.settle(turn_began_, true, settled_);
+  dispatcher_.settle(turn_began_, true);
   for (; !unsent_.empty(); unsent_.pop_front()) {
-    for (detail::VisitRequest& request : unsent_.front()) settled_.given_up.push_back(&request);
+    for (detail::VisitRequest& request : unsent_.front()) settled_.give_up(request);
   }
 }
 
@@ -101,20 +98,17 @@ void Batches::expire(detail::VisitBatch& batch) {
   stragglers_.cut_short(batch);
 }
 
+// Each step may move an expired visit to where a later step finds it.
 void Batches::withdraw_expired() {
-  lines_->withdraw_if(*this, [this](const KeyLines::Waiter& waiter) {
-    auto& request = *static_cast<detail::VisitRequest*>(waiter.call);
-    if (!request.batch->has_expired) return false;
-    Dispatcher::Settled::note_deadline(*request.batch);
-    settled_.finish_withdrawn(request, VisitOutcome::kExpired);
-    return true;
-  });
-  std::erase_if(unsent_, [this](std::span<detail::VisitRequest> requests) {
-    if (!requests.front().batch->has_expired) return false;
-    for (detail::VisitRequest& request : requests) settled_.given_up.push_back(&request);
-    return true;
-  });
-  dispatcher_.withdraw_expired(settled_);
+  dispatcher_.withdraw_expired();
+  settled_.drop_expired_in_line();
+  for (const std::span<detail::VisitRequest> requests : std::exchange(unsent_, {})) {
+    if (!requests.front().batch->has_expired) {
+      unsent_.push_back(requests);
+      continue;
+    }
+    for (detail::VisitRequest& request : requests) settled_.try_expire(request);
+  }
   settled_.drop_expired(settled_.given_up);
 }
 

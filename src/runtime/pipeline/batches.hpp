@@ -15,13 +15,14 @@
 #include "runtime/pipeline/dispatcher.hpp"
 #include "runtime/pipeline/errands.hpp"
 #include "runtime/pipeline/key_lines.hpp"
+#include "runtime/pipeline/settled.hpp"
 #include "runtime/pipeline/stragglers.hpp"
 
 namespace farheap::runtime {
 
 class CoreHeap;
 
-class Batches final : private KeyLines::Starter {
+class Batches final : private LineStarter {
  public:
   /// The handle must outlast it. `lines_of_loop` is null unless a loop polls it.
   Batches(const ObjectSpace& handle, const detail::VisitorCalls& calls, const void* visitor,
@@ -62,9 +63,11 @@ class Batches final : private KeyLines::Starter {
   void withdraw_expired();
 
  private:
-  void start_in_turn(void* call) override;
+  void start_in_turn(detail::PlaceInLine& place) override;
   bool has_own_work() const;
-  void fail_overdue_in_line();
+  /// Awaits those of other loops, or says whether a task must.
+  bool follows_dropped_write(const detail::VisitBatch& batch) const;
+  void enter_lines(std::span<detail::VisitRequest> requests);
   Turn attend();
   void dispatch();
 
@@ -77,9 +80,9 @@ class Batches final : private KeyLines::Starter {
   const std::shared_ptr<KeyLines> lines_;
   /// What the dispatcher has had no room for yet.
   std::deque<std::span<detail::VisitRequest>> unsent_;
+  Settled settled_;
   Dispatcher dispatcher_;
   Errands errands_;
-  Dispatcher::Settled settled_;
   std::size_t handed_over_ = 0;
   Stragglers stragglers_;
   /// The start of the last turn.

@@ -8,13 +8,14 @@
 #include <utility>
 
 #include "base/bits.hpp"
+#include "base/check.hpp"
 #include "runtime/heap/core_space.hpp"
-#include "runtime/interface/caller.hpp"
 
 namespace farheap::runtime {
 namespace {
 
 using detail::VisitRequest;
+using LineStage = detail::PlaceInLine::Stage;
 
 // Members come and go, and the deaf recover, with no change in the roster.
 constexpr Duration kRoutingPeriod = std::chrono::microseconds(100);
@@ -46,26 +47,13 @@ bool is_near_receiver(VisitRing& ring) {
 
 }  // namespace
 
-void Dispatcher::Settled::note_deadline(detail::VisitBatch& batch) {
-  if (batch.error) return;
-  batch.error = deadline_error();
-  batch.error_is_deadline = true;
-}
-
-bool Dispatcher::Settled::try_expire(VisitRequest& request) {
-  if (!request.batch->has_expired) return false;
-  note_deadline(*request.batch);
-  finish(request, VisitOutcome::kExpired);
-  return true;
-}
-
-void Dispatcher::Settled::drop_expired(std::vector<VisitRequest*>& requests) {
-  std::erase_if(requests, [this](VisitRequest* request) { return try_expire(*request); });
-}
-
 Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
-                       const Circle::Membership& membership)
-    : space_(space), deal_(deal), circle_(membership.circle()), own_(membership.index()) {}
+                       const Circle::Membership& membership, Settled& settled)
+    : space_(space),
+      deal_(deal),
+      circle_(membership.circle()),
+      own_(membership.index()),
+      settled_(settled) {}
 
 void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
@@ -90,9 +78,7 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
 
 [[gnu::flatten]] void Dispatcher::queue(std::span<VisitRequest> requests) {
   for (VisitRequest& request : requests) {
-    const std::uint64_t hash = request.key.size() == VisitLine::kShortKeyBytes
-                                   ? space_.hash({request.key.data(), VisitLine::kShortKeyBytes})
-                                   : space_.hash(request.key);
+    const std::uint64_t hash = KeyLines::hash_of(space_, request);
     const MemberIndex to = keeper_of_[shares_.of_key(deal_.of_hash(hash), hash)];
     queues_[to].push_back(&request);
     queued_for_ |= only_bit(to);
@@ -121,79 +107,109 @@ void Dispatcher::send() {
   if (!queues_[own_].empty()) queued_for_ = only_bit(own_);
 }
 
+inline Dispatcher::Route::Sent* Dispatcher::sent_to(MemberIndex to,
+                                                    const detail::PlaceInLine* place) {
+  const bool is_there = place != nullptr && place->stage == LineStage::kSent &&
+                        place->sent_to == to && place->starter == &settled_.starter;
+  return is_there ? &routes_[to]->places[place->ring_place] : nullptr;
+}
+
 void Dispatcher::send_to(MemberIndex to) {
   Route& route = route_to(to);
   VisitRing& ring = route.ring;
   std::vector<VisitRequest*>& queue = queues_[to];
-  auto next = queue.begin();
-  while (next != queue.end() && route.open < kMostOpenVisits && is_near_receiver(ring)) {
+  std::size_t next = 0;
+  while (next != queue.size() && route.open < kMostOpenVisits && is_near_receiver(ring)) {
     VisitLine* const line = ring.visits.next_free();
     if (line == nullptr) break;
     std::uint32_t count = 0;
-    for (; count < VisitLine::kItems && next != queue.end(); ++count, ++next) {
-      VisitRequest& request = **next;
+    while (count < VisitLine::kItems && next != queue.size()) {
+      VisitRequest& request = *queue[next++];
       VisitNumber number = ring.last_sent + 1;
       while (route.place_of(number).request != nullptr) ++number;
+      VisitNumber after = 0;
+      if (request.earlier != nullptr) {
+        const Route::Sent* const earlier = sent_to(to, request.earlier);
+        if (earlier == nullptr || (after = number - earlier->number) >= kVisitPlaces) [[unlikely]] {
+          settled_.lines.wait(request);
+          continue;
+        }
+      }
       route.place_of(ring.last_sent = number) = {&request, number};
-      line->shapes[count] = {static_cast<std::uint16_t>(number),
-                             static_cast<std::uint16_t>(request.key.size()),
-                             static_cast<std::uint16_t>(request.writes)};
+      request.ring_place = static_cast<std::uint16_t>(number % kVisitPlaces);
+      request.sent_to = to;
+      request.stage = LineStage::kSent;
+      line->shapes[count] = {static_cast<std::uint32_t>(number % VisitLine::kNumbers),
+                             static_cast<std::uint32_t>(request.key.size()),
+                             static_cast<std::uint32_t>(after), request.writes ? 1U : 0U};
       line->keys[count] = key_word_of(request.key);
-      line->notes[count] = request.note;
+      line->notes[count++] = request.note;
+      if (request.later != nullptr && request.later->stage == LineStage::kWaiting) [[unlikely]]
+        queue_follower(to, *request.later);
     }
+    if (count == 0) break;
     ring.visits.publish(count);
     route.open += count;
     awaited_ |= only_bit(to);
   }
-  queue.erase(queue.begin(), next);
+  queue.erase(queue.begin(), queue.begin() + static_cast<std::ptrdiff_t>(next));
+}
+
+void Dispatcher::queue_follower(MemberIndex to, detail::PlaceInLine& follower) {
+  if (follower.starter != &settled_.starter) return;
+  auto& request = static_cast<VisitRequest&>(follower);
+  if (request.batch->follows_dropped_write) return;
+  queues_[to].push_back(&request);
+  settled_.lines.stop_waiting(request);
 }
 
 void Dispatcher::expect_outcomes() const {
   for_each_bit(awaited_, [this](std::size_t to) { routes_[to]->ring.outcomes.expect_to_read(); });
 }
 
-void Dispatcher::settle(Instant now, bool gives_up_all, Settled& settled) {
+void Dispatcher::settle(Instant now, bool gives_up_all) {
   const bool checks = now >= check_at_;
   if (checks) check_at_ = now + Roster::kLateTime;
-  for_each_bit(awaited_, [&](std::size_t to) {
+  for_each_bit(awaited_, [&](std::size_t member) {
+    const auto to = static_cast<MemberIndex>(member);
     Route& route = *routes_[to];
     route.ring.outcomes.read_all([&](const OutcomeLine& line, std::uint32_t place) {
       const OutcomeLine::Label label = line.labels[place];
       Route::Sent& sent = route.place_of(label.number);
       // Its receipt may have told already.
       if (sent.request == nullptr || sent.number % OutcomeLine::kNumbers != label.number) return;
-      if (label.was_visited == 0) return end_by_receipt(route, sent, false, settled);
+      if (label.was_visited == 0) return end_by_receipt(to, sent, false);
       sent.request->note = line.notes[place];
-      settled.finish(*std::exchange(sent.request, nullptr), VisitOutcome::kVisited);
+      settled_.finish(*std::exchange(sent.request, nullptr), VisitOutcome::kVisited);
       --route.open;
     });
-    if (checks) check(static_cast<MemberIndex>(to), now, settled);
+    if (checks) check(to, now);
     if (gives_up_all || (keepers_ & ~deaf_ & only_bit(to)) == 0) [[unlikely]]
-      take_back(route, route.ring.last_sent, true, settled);
+      take_back(to, route.ring.last_sent, true);
     if (route.open != 0) return;
     awaited_ &= ~only_bit(to);
     route.closed = route.ring.last_sent;
   });
   if (!gives_up_all) return;
   for_each_bit(std::exchange(queued_for_, 0), [&](std::size_t to) {
-    settled.given_up.insert(settled.given_up.end(), queues_[to].begin(), queues_[to].end());
+    for (VisitRequest* request : queues_[to]) settled_.give_up(*request);
     queues_[to].clear();
   });
 }
 
-void Dispatcher::withdraw_expired(Settled& settled) {
+void Dispatcher::withdraw_expired() {
   for_each_bit(awaited_, [&](std::size_t to) {
     Route& route = *routes_[to];
     for (Route::Sent& sent : route.places) {
       if (sent.request == nullptr || !sent.request->batch->has_expired) continue;
       route.ring.receipt(sent.number).try_claim(sent.number, VisitStage::kTakenBack);
-      end_by_receipt(route, sent, true, settled);
+      end_by_receipt(static_cast<MemberIndex>(to), sent, true);
     }
   });
-  for_each_bit(queued_for_, [&](std::size_t to) { settled.drop_expired(queues_[to]); });
+  for_each_bit(queued_for_, [&](std::size_t to) { settled_.drop_expired(queues_[to]); });
 }
 
-void Dispatcher::check(MemberIndex to, Instant now, Settled& settled) {
+void Dispatcher::check(MemberIndex to, Instant now) {
   Route& route = *routes_[to];
   const VisitNumber awaited = std::exchange(route.to_be_taken, route.ring.last_sent);
   if (const Route::Sent& sent = route.place_of(awaited);
@@ -204,10 +220,11 @@ void Dispatcher::check(MemberIndex to, Instant now, Settled& settled) {
   }
   if (now < route.check_done_at) return;
   route.check_done_at = now + (to == own_ ? kPatienceWithOwnVisit : kPatienceWithKeeper);
-  take_back(route, std::exchange(route.to_be_done, route.ring.last_sent), to != own_, settled);
+  take_back(to, std::exchange(route.to_be_done, route.ring.last_sent), to != own_);
 }
 
-void Dispatcher::take_back(Route& route, VisitNumber last, bool tries_again, Settled& settled) {
+void Dispatcher::take_back(MemberIndex to, VisitNumber last, bool tries_again) {
+  Route& route = *routes_[to];
   if (last <= route.closed) return;
   const VisitNumber first = last - std::min<VisitNumber>(last - route.closed, kVisitPlaces) + 1;
   route.closed = last;
@@ -215,32 +232,55 @@ void Dispatcher::take_back(Route& route, VisitNumber last, bool tries_again, Set
     Route::Sent& sent = route.place_of(place);
     if (sent.request == nullptr || sent.number > last) continue;
     route.ring.receipt(sent.number).try_claim(sent.number, VisitStage::kTakenBack);
-    end_by_receipt(route, sent, tries_again, settled);
+    end_by_receipt(to, sent, tries_again);
     if (sent.request != nullptr) route.closed = std::min(route.closed, sent.number - 1);
   }
 }
 
-void Dispatcher::end_by_receipt(Route& route, Route::Sent& sent, bool tries_again,
-                                Settled& settled) {
+void Dispatcher::end_by_receipt(MemberIndex to, Route::Sent& sent, bool tries_again) {
+  Route& route = *routes_[to];
+  const VisitStage stage = route.ring.receipt(sent.number).stage(sent.number);
+  if (stage <= VisitStage::kRunning) return;
+  if (stage >= VisitStage::kVisited) return end(route, sent, tries_again);
+  if (!try_take_back_followers(to, *sent.request)) return;
+  for (Route::Sent* next = &sent; next != nullptr;) {
+    Route::Sent& unmade = *std::exchange(next, sent_to(to, next->request->later));
+    end(route, unmade, tries_again);
+  }
+}
+
+bool Dispatcher::try_take_back_followers(MemberIndex to, const VisitRequest& request) {
+  for (const Route::Sent* sent = sent_to(to, request.later); sent != nullptr;
+       sent = sent_to(to, sent->request->later)) {
+    Receipt& receipt = routes_[to]->ring.receipt(sent->number);
+    receipt.try_claim(sent->number, VisitStage::kTakenBack);
+    const VisitStage stage = receipt.stage(sent->number);
+    FARHEAP_CHECK(stage < VisitStage::kVisited);
+    if (stage <= VisitStage::kRunning) return false;
+  }
+  return true;
+}
+
+void Dispatcher::end(Route& route, Route::Sent& sent, bool tries_again) {
   const Receipt& receipt = route.ring.receipt(sent.number);
   const VisitStage stage = receipt.stage(sent.number);
-  if (stage <= VisitStage::kRunning) return;
   VisitRequest& request = *std::exchange(sent.request, nullptr);
+  request.stage = LineStage::kFree;
   --route.open;
   if (stage == VisitStage::kVisited) {
     request.note = receipt.note();
-    settled.finish(request, VisitOutcome::kVisited);
+    settled_.finish(request, VisitOutcome::kVisited);
   } else if (stage == VisitStage::kAbsent && space_.is_open()) {
-    settled.finish(request, VisitOutcome::kAbsent);
+    settled_.finish(request, VisitOutcome::kAbsent);
   } else if (stage == VisitStage::kThrew) {
     auto* const error = reinterpret_cast<std::exception_ptr*>(receipt.note());  // NOLINT(*-to-ptr)
     request.batch->note_error(*std::unique_ptr<std::exception_ptr>(error));
-    settled.finish(request, VisitOutcome::kFailed);
-  } else if (stage == VisitStage::kTakenBack && tries_again) {
+    settled_.finish(request, VisitOutcome::kFailed);
+  } else if (stage == VisitStage::kTakenBack && tries_again && request.earlier == nullptr) {
     queues_[own_].push_back(&request);
     queued_for_ |= only_bit(own_);
   } else {
-    settled.given_up.push_back(&request);
+    settled_.give_up(request);
   }
 }
 

@@ -2,12 +2,18 @@
 //
 // A visit that a keeper is slow with is taken back, and sent to this pipeline itself. One that
 // cannot run promptly even there is given up, for the ordinary call.
+//
+// A visit need not wait here for its key's earlier ones. It is sent behind the last of them, and
+// the keeper keeps the order. These hold for each key's line:
+// - The visits that are sent are the first ones, and are all on one ring.
+// - Each of them but the first follows the one before it there.
+// - When one comes back unmade, so do all after it. They wait in line, and go with it again.
+// See journal/key-order.md.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <exception>
 #include <memory>
 #include <span>
 #include <vector>
@@ -17,8 +23,8 @@
 #include "runtime/partitions/roster.hpp"
 #include "runtime/partitions/shard_deal.hpp"
 #include "runtime/pipeline/circle.hpp"
-#include "runtime/pipeline/key_lines.hpp"
 #include "runtime/pipeline/ring.hpp"
+#include "runtime/pipeline/settled.hpp"
 
 namespace farheap::runtime {
 
@@ -26,34 +32,8 @@ class CoreSpace;
 
 class Dispatcher {
  public:
-  /// What `settle` has found. The caller empties these.
-  struct Settled {
-    Settled(KeyLines& own_lines, const void* own_container)
-        : lines(own_lines), container(own_container) {}
-
-    void finish(detail::VisitRequest& request, VisitOutcome outcome) {
-      lines.leave({container, request.key});
-      finish_withdrawn(request, outcome);
-    }
-    /// For one that was still waiting in its key's line.
-    void finish_withdrawn(detail::VisitRequest& request, VisitOutcome outcome) {
-      request.outcome = outcome;
-      if (--request.batch->unfinished == 0) batches.push_back(request.batch);
-    }
-    static void note_deadline(detail::VisitBatch& batch);
-    /// For visits that have not begun: these finish those whose batch has expired.
-    bool try_expire(detail::VisitRequest& request);
-    void drop_expired(std::vector<detail::VisitRequest*>& requests);
-
-    KeyLines& lines;
-    const void* container;
-    /// Of the latest visit that has waited out the timeout.
-    std::exception_ptr timeout;
-    std::vector<detail::VisitBatch*> batches;
-    std::vector<detail::VisitRequest*> given_up;
-  };
-
-  Dispatcher(const CoreSpace& space, const ShardDeal& deal, const Circle::Membership& membership);
+  Dispatcher(const CoreSpace& space, const ShardDeal& deal, const Circle::Membership& membership,
+             Settled& settled);
 
   void follow(const Roster::View& view, std::size_t partitions, Instant now);
   bool has_room() const { return queues_[own_].size() < kMostQueued; }
@@ -61,9 +41,9 @@ class Dispatcher {
   void queue(std::span<detail::VisitRequest> requests);
   void send();
   /// With `gives_up_all`, it keeps only those that are running.
-  void settle(Instant now, bool gives_up_all, Settled& settled);
+  void settle(Instant now, bool gives_up_all);
   /// Ends the visits of expired batches, but for those that are running.
-  void withdraw_expired(Settled& settled);
+  void withdraw_expired();
   /// Starts to load what the next `settle` will read.
   void expect_outcomes() const;
   bool is_empty() const { return (awaited_ | queued_for_) == 0; }
@@ -94,15 +74,25 @@ class Dispatcher {
 
   Route& route_to(MemberIndex to);
   void send_to(MemberIndex to);
-  void check(MemberIndex to, Instant now, Settled& settled);
+  /// Its place on the ring to that member, or null if it is not one of this pipeline's visits
+  /// there.
+  Route::Sent* sent_to(MemberIndex to, const detail::PlaceInLine* place);
+  /// Queues the visit that waits in line behind this one, if it can go the same way.
+  void queue_follower(MemberIndex to, detail::PlaceInLine& follower);
+  void check(MemberIndex to, Instant now);
   /// Ends the visits up to `last`, but for those that are running.
-  void take_back(Route& route, VisitNumber last, bool tries_again, Settled& settled);
-  void end_by_receipt(Route& route, Route::Sent& sent, bool tries_again, Settled& settled);
+  void take_back(MemberIndex to, VisitNumber last, bool tries_again);
+  void end_by_receipt(MemberIndex to, Route::Sent& sent, bool tries_again);
+  /// False if the keeper has claimed one of them just now.
+  bool try_take_back_followers(MemberIndex to, const detail::VisitRequest& request);
+  /// For one whose receipt is final.
+  void end(Route& route, Route::Sent& sent, bool tries_again);
 
   const CoreSpace& space_;
   const ShardDeal& deal_;
   Circle& circle_;
   const MemberIndex own_;
+  Settled& settled_;
   Shares shares_;
   /// By share.
   std::array<MemberIndex, kMostPartitions> keeper_of_{};

@@ -18,6 +18,14 @@ struct Errand {
                                   : reinterpret_cast<const char*>(&key_word);
     return {bytes, key_bytes};
   }
+  /// Whether its sender's earlier visits of the key have been made. It must not run until then.
+  bool has_turn() const {
+    const Receipt* const receipts = receipt - (number % kVisitPlaces);
+    const VisitNumber earlier = number - after;
+    const bool follows_none = after == 0;
+    const bool is_let_run = receipts[earlier % kVisitPlaces].lets_next_run(earlier);
+    return follows_none || is_let_run;
+  }
   bool try_claim() const { return receipt->try_claim(number); }
   void let_go() const { receipt->release(number, VisitStage::kQueued); }
 
@@ -27,6 +35,7 @@ struct Errand {
   std::uint64_t note;
   std::uint64_t hash;
   std::uint16_t key_bytes;
+  std::uint16_t after;
   bool writes;
   MemberIndex from;
   std::uint8_t fetches;

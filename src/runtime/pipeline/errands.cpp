@@ -50,13 +50,14 @@ void Errands::collect(std::uint64_t senders) {
   VisitNumber number = first;
   ring.visits.read(kMostLinesCollected, [&](const VisitLine& line, std::uint32_t place) {
     const VisitLine::Shape shape = line.shapes[place];
-    number += static_cast<std::uint16_t>(shape.number - number);
+    number += (shape.number - number) % VisitLine::kNumbers;
     Errand& errand = ready_.emplace_back();
     errand.receipt = &ring.receipt(number);
     errand.number = number;
     errand.key_word = line.keys[place];
     errand.note = line.notes[place];
     errand.key_bytes = shape.key_bytes;
+    errand.after = shape.after;
     errand.writes = shape.writes != 0;
     errand.from = from;
     prefetch_for_write(errand.receipt);
@@ -215,6 +216,10 @@ std::size_t Errands::sort_out() {
 
 [[gnu::always_inline]] inline bool Errands::run(const Found& found, const Turn& turn) {
   Errand& errand = *found.errand;
+  if (!errand.has_turn()) [[unlikely]] {
+    if (errand.receipt->is_queued(errand.number)) put_off_.push_back(errand);
+    return false;
+  }
   HazardSlot& hazard = pins_->lookup_slot();
   Entry* entry = index_.entry_of(found.content);
   hazard.store(entry, std::memory_order_release);  // The claim is its fence.

@@ -1,54 +1,54 @@
 #include "runtime/pipeline/key_lines.hpp"
 
-#include <algorithm>
-#include <tuple>
+#include <bit>
+#include <utility>
 
 #include "base/check.hpp"
+#include "base/clock.hpp"
 
 namespace farheap::runtime {
 
-bool KeyLines::Line::try_begin(bool writes) {
-  if (running != 0 && (writes || is_written)) return false;
-  ++running;
-  is_written = writes;
-  return true;
-}
-
-bool KeyLines::enter(Target target, const Waiter& waiter) {
-  Line& line = lines_
-                   .lazy_emplace(target,
-                                 [&](const auto& make) {
-                                   make(std::piecewise_construct, std::forward_as_tuple(target),
-                                        std::tuple());
-                                 })
-                   ->second;
-  if (line.waiting.empty() && line.try_begin(waiter.writes)) return true;
-  line.waiting.emplace_back(waiter).since = Clock::now();
-  return false;
-}
-
-void KeyLines::leave(Target target) {
-  const auto found = lines_.find(target);
-  FARHEAP_CHECK(found != lines_.end());
-  Line& line = found->second;
-  --line.running;
-  for (; !line.waiting.empty() && line.try_begin(line.waiting.front().writes);
-       line.waiting.pop_front()) {
-    line.waiting.front().starter->start_in_turn(line.waiting.front().call);
+void KeyLines::grow(std::size_t places) {
+  std::vector<Place*> larger(std::bit_ceil(places * kBucketsPerPlace));
+  for (Place* next : std::exchange(buckets_, std::move(larger))) {
+    while (next != nullptr) {
+      Place& last = *next;
+      next = std::exchange(last.next_line, nullptr);
+      link_to(last.line) = &last;
+    }
   }
-  if (line.running == 0) lines_.erase(found);
 }
 
-void KeyLines::withdraw(Target target, const void* call) {
-  std::list<Waiter>& waiting = lines_.at(target).waiting;
-  waiting.erase(std::ranges::find(waiting, call, &Waiter::call));
+void KeyLines::wait(Place& place) {
+  FARHEAP_CHECK(place.earlier != nullptr && place.stage == Place::Stage::kFree);
+  place.stage = Place::Stage::kWaiting;
+  place.waits_since = Clock::now();
+  ++waiting_;
 }
 
-void KeyLines::withdraw_if(const Starter& starter, FunctionRef<bool(const Waiter&)> test) {
-  for (auto& [target, line] : lines_) {
-    line.waiting.remove_if(
-        [&](const Waiter& each) { return each.starter == &starter && test(each); });
+void KeyLines::wake(Place& place) {
+  stop_waiting(place);
+  place.starter->start_in_turn(place);
+}
+
+std::vector<KeyLines::Place*> KeyLines::all_of(const LineStarter& starter) const {
+  std::vector<Place*> found;
+  if (places_ == 0) return found;
+  for (Place* last : buckets_) {
+    for (; last != nullptr; last = last->next_line) {
+      for (Place* place = last; place != nullptr; place = place->earlier) {
+        if (place->starter == &starter) found.push_back(place);
+      }
+    }
   }
+  return found;
+}
+
+std::vector<KeyLines::Place*> KeyLines::waiting_of(const LineStarter& starter) const {
+  if (waiting_ == 0) return {};
+  std::vector<Place*> found = all_of(starter);
+  std::erase_if(found, [](const Place* place) { return place->stage != Place::Stage::kWaiting; });
+  return found;
 }
 
 }  // namespace farheap::runtime

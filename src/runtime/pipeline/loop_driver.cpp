@@ -39,6 +39,10 @@ std::exception_ptr blame_deadline(const std::exception_ptr& error) try {
   return error;
 }
 
+std::uint64_t line_of(const Space& space, std::string_view key) {
+  return KeyLines::line_of(space, space.hash(key));
+}
+
 bool is_unseen_failure(const std::exception_ptr& error) try {
   std::rethrow_exception(error);
 } catch (const UnseenFailure&) {
@@ -88,25 +92,28 @@ void LoopDriver::start_write(const std::shared_ptr<Work>& work, Instant deadline
                              Work::Target target) {
   enter();
   work->target_ = std::move(target);
+  lines_->reserve(1);
   admit(work, deadline);
-  work->awaits_turn_ = true;
-  if (lines_->enter(work->target_, {this, work.get(), /*writes=*/true})) start_in_turn(work.get());
+  Work::WriteInLine& place = work->in_line_;
+  place.write = work.get();
+  const auto& [container, key] = work->target_;
+  lines_->enter(place, line_of(*static_cast<const Space*>(container), key), *this);
+  place.earlier == nullptr ? start_in_turn(place) : lines_->wait(place);
 }
 
-void LoopDriver::start_in_turn(void* call) {
-  Work& write = *static_cast<Work*>(call);
-  write.awaits_turn_ = false;
+void LoopDriver::start_in_turn(detail::PlaceInLine& place) {
+  Work& write = *static_cast<Work::WriteInLine&>(place).write;
   calls_to_begin_.push_back(write.shared_from_this());
   has_new_work_ = true;
 }
 
-void LoopDriver::leave_line(const Work& write) {
+void LoopDriver::leave_line(Work& write) {
   const std::uint64_t serial = write.place_.second;
   if (dropped_writes_.erase(serial) != 0) {
     count_dropped_writes(-1);
     if (dropped_writes_.empty()) DroppedWrites::remove(*this);
   }
-  write.awaits_turn_ ? lines_->withdraw(write.target_, &write) : lines_->leave(write.target_);
+  lines_->leave(write.in_line_);
 }
 
 void LoopDriver::note_not_to_begin(const Work& work) {
@@ -202,7 +209,7 @@ void LoopDriver::drop(Work& work) {
 bool LoopDriver::has_dropped_write(const DroppedWrites::Use& use) const {
   if (is_closed_ || process_.is_inherited() || use.lines == lines_.get()) return false;
   if (Caller::current().thread_number() != thread_number_) return false;
-  if (use.key && !lines_->has_line({use.space, *use.key})) return false;
+  if (use.key && !lines_->has_line(line_of(*use.space, *use.key))) return false;
   for (const auto& [serial, write] : dropped_writes_) {
     if (serial >= Caller::current().place_among_writes()) break;
     const auto& [container, key] = write->target_;

@@ -30,7 +30,7 @@ namespace farheap::runtime {
 
 class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
                          public DroppedWrites::Source,
-                         private KeyLines::Starter {
+                         private LineStarter {
  public:
   using Work = detail::Work;
   using Kind = Work::Kind;
@@ -75,8 +75,8 @@ class LoopDriver final : public std::enable_shared_from_this<LoopDriver>,
   void outlast_closing_call();
   void resume_nothing();
 
-  void start_in_turn(void* call) override;
-  void leave_line(const Work& write);
+  void start_in_turn(detail::PlaceInLine& place) override;
+  void leave_line(Work& write);
   void note_not_to_begin(const Work& work);
   static void report_if_failed(const Work& work);
 

@@ -82,16 +82,15 @@ ParkedVisits::Reading* ParkedVisits::begin_reading(std::vector<Errand>& put_off)
   while (next_tray_ < at_trays_.size()) {
     Parked& next = at_trays_[next_tray_++];
     Fetch& fetch = *std::exchange(next.passing, nullptr);
-    const bool is_claimed = next.errand.try_claim();
+    const bool is_claimed = next.errand.has_turn() && next.errand.try_claim();
     if (is_claimed && passing_.try_begin_reading(fetch)) {
       being_read_ = &fetch;
       reading_ = {next.errand, fetch.key, fetch.tray, fetch.tray_bytes};
       return &reading_;
     }
     passing_.give_back(fetch);
-    if (!is_claimed) continue;
-    next.errand.let_go();
-    put_off.push_back(next.errand);
+    if (is_claimed) next.errand.let_go();
+    if (next.errand.receipt->is_queued(next.errand.number)) put_off.push_back(next.errand);
   }
   at_trays_.clear();
   next_tray_ = 0;

@@ -7,6 +7,10 @@
 // loses patience. The receiver must claim that before it runs the visit or reads its key, and the
 // sender before it takes the visit back. So a visit runs once, and only one that is running needs
 // the receiver.
+//
+// A visit may name an earlier one of its key on the same ring. The receiver runs it only once that
+// one's receipt says that it was made, or has passed to a later visit. So the sender gives up the
+// place of a visit that was not made only after it has taken back all that follow it.
 #pragma once
 
 #include <array>
@@ -23,14 +27,14 @@ namespace farheap::runtime {
 enum class VisitStage : std::uint8_t {
   kQueued,
   kRunning,
-  // The rest are final.
+  // The rest are final. After the first two, the visit is still to be made.
   kTakenBack,
+  /// The receiver could not run it without waiting.
+  kReturned,
   kVisited,
   kAbsent,
   /// The note's place has the address of an `exception_ptr`, which the sender frees.
   kThrew,
-  /// The receiver could not run it without waiting.
-  kReturned,
 };
 
 /// Visits are numbered upward, skipping the numbers whose places are still in use.
@@ -50,6 +54,10 @@ class Receipt {
   }
   bool is_queued(VisitNumber number) const {
     return state_.load(std::memory_order_relaxed) <= state_of(number, VisitStage::kQueued);
+  }
+  /// Whether the visit that follows this one may run.
+  bool lets_next_run(VisitNumber number) const {
+    return state_.load(std::memory_order_acquire) >= state_of(number, VisitStage::kVisited);
   }
   /// These two are for the sender.
   VisitStage stage(VisitNumber number) const {
@@ -74,12 +82,15 @@ struct alignas(kCacheLineBytes) VisitLine {
   /// A longer key's place has its address.
   static constexpr std::size_t kShortKeyBytes = sizeof(std::uint64_t);
   struct Shape {
-    /// Its low bits.
-    std::uint16_t number;
-    std::uint16_t key_bytes : 15;
-    std::uint16_t writes : 1;
+    /// Modulo `kNumbers`.
+    std::uint32_t number : 11;
+    std::uint32_t key_bytes : 11;
+    /// How far back the visit is that this one follows, or zero.
+    std::uint32_t after : 9;
+    std::uint32_t writes : 1;
   };
-  static_assert(kMaxKeyBytes < 1U << 15);
+  static constexpr VisitNumber kNumbers = 1U << 11;
+  static_assert(kMaxKeyBytes < 1U << 11 && kVisitPlaces <= 1U << 9);
 
   std::atomic<std::uint32_t> header{0};
   std::array<Shape, kItems> shapes{};

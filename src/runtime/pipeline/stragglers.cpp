@@ -10,6 +10,7 @@
 
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/space.hpp"
@@ -140,8 +141,8 @@ void Stragglers::serve(detail::VisitBatch& batch) {
     } catch (const Unavailable&) {
       if (settled_.try_expire(*requests[i])) continue;
       batch.has_timed_out = true;
-      settled_.timeout = std::current_exception();
       batch.note_error(std::current_exception());
+      settled_.fail_overdue_in_line(core_of(space_).heap().timeout(), std::current_exception());
     } catch (...) {
       batch.note_error(std::current_exception());
     }

@@ -21,25 +21,22 @@
 #include "farheap/object_space.hpp"
 #include "farheap/task.hpp"
 #include "runtime/interface/caller.hpp"
-#include "runtime/pipeline/dispatcher.hpp"
+#include "runtime/pipeline/settled.hpp"
 
 namespace farheap::runtime {
 
 class Stragglers {
  public:
   Stragglers(const ObjectSpace& space, const detail::VisitorCalls& calls, const void* visitor,
-             Dispatcher::Settled& settled)
+             Settled& settled)
       : space_(space), calls_(calls), visitor_(visitor), settled_(settled) {}
 
   /// For a batch that is starting. Its visits must all be given up to these, which await the
   /// writes.
   void note_behind_dropped_writes(const detail::VisitBatch& batch);
-  bool is_behind_dropped_writes(const detail::VisitBatch& batch) const {
-    return !places_among_writes_.empty() && places_among_writes_.contains(&batch);
-  }
   /// For a batch that has finished.
   void forget(const detail::VisitBatch& batch) {
-    if (!places_among_writes_.empty()) places_among_writes_.erase(&batch);
+    if (batch.follows_dropped_write) places_among_writes_.erase(&batch);
   }
 
   void take_on_given_up() {
@@ -94,7 +91,7 @@ class Stragglers {
   const ObjectSpace& space_;
   const detail::VisitorCalls& calls_;
   const void* const visitor_;
-  Dispatcher::Settled& settled_;
+  Settled& settled_;
   /// A batch is here while it has a task, or is in line for one.
   absl::node_hash_map<detail::VisitBatch*, Waiting> waiting_;
   std::deque<detail::VisitBatch*> in_line_;
