@@ -46,6 +46,8 @@ add_test(NAME ProgramSimulator.Handovers
          COMMAND farheap-program-sim --handovers --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Closes COMMAND farheap-program-sim --closes --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Exits COMMAND farheap-program-sim --exits --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.KeyOrder
+         COMMAND farheap-program-sim --mix key-order --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.DroppedCalls
          COMMAND farheap-program-sim --mix dropped-calls --handovers --closes --exits --seeds
                  ${disk_seeds})

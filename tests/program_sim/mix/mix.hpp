@@ -108,7 +108,7 @@ class Mix {
 };
 
 /// No seed picks these by itself, since that would change what every seed picks.
-inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls"};
+inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls", "key-order"};
 
 template <class Kind>
 struct ListedMix {
