@@ -100,3 +100,13 @@ farheap_bench_test(Past past --threads 64 --accesses 10000 --budget 8MiB)
 farheap_bench_test(SpeedUp speed-up --data 8MiB --few 1 --many 2 --length 100ms)
 farheap_bench_test(SmallCalls small-calls ${small} --servers 3 --entries 50000 --rate 2e4
                    --length 500ms)
+
+# The main job's faults again, with ordinary calls.
+farheap_bench_test(MainJobInTasks main-job ${small} ${short} --servers 3
+                   --rate tasks@2e4,tasks@max,tasks+far@2e4,tasks+failure@2e4)
+farheap_bench_test(TasksOnLargeValues main-job ${small} ${short} --servers 3 --value 2KiB
+                   --rate tasks+all-writes@2e4,tasks+pause@2e4)
+farheap_bench_test(TasksBesideASlowServer main-job ${small} ${short} --servers 3
+                   --rate tasks+stutter@2e4,tasks+slow-link@2e4)
+farheap_bench_test(RollingRestartInTasks main-job ${small} ${short} --servers 3
+                   --rate tasks+rolling-restart@2e4)

@@ -154,6 +154,9 @@ TEST(RunListTest, ParsesRunsAndRefusesNonsense) {
   EXPECT_TRUE(runs[0].accesses_per_s == 2e6 && !runs[0].companion.mix.flush);
   EXPECT_TRUE(runs[1].search && runs[1].companion.mix.zipf == 0.8);
   EXPECT_TRUE(runs[2].accesses_per_s == 0 && runs[2].companion.delay == 50us);
+  EXPECT_EQ(runs[1].companion.mix.workers, Workers::kPipelines);
+  const Mix in_tasks = parse_runs("tasks+flat@max", usual)[0].companion.mix;
+  EXPECT_TRUE(in_tasks.workers == Workers::kTasks && in_tasks.zipf == 0.8);
   for (const char* text : {"", "fast", "-1", "nan", "flap@1e6", "1e6,", "failure@search"}) {
     EXPECT_THROW(parse_runs(text, usual), InvalidArgument) << text;
   }

@@ -3,40 +3,49 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <array>
 
 #include "farheap/errors.hpp"
 
 namespace farheap::bench {
 namespace {
 
-constexpr std::array kCompanions{
-    Companion{.name = "main"},
-    // It is a tenth faster flat out, but has a longer tail. The main job should use it once it
-    // holds a higher rate than tasks do: see journal/pipelines.md.
-    Companion{.name = "pipelines", .mix = {.workers = Workers::kPipelines}},
-    Companion{.name = "event-loops", .mix = {.workers = Workers::kEventLoops}},
-    Companion{.name = "flat", .mix = {.zipf = 0.8}},
-    Companion{.name = "all-writes", .mix = {.zipf = 0.8, .write_share = 1}},
-    Companion{.name = "write-bursts",
-              .mix = {.write_share = 0.9, .bursts = true},
-              .values = {{.mean_bytes = 64, .sigma = 0.5}}},
-    Companion{.name = "mixed-sizes", .values = {{.mean_bytes = 1024, .sigma = 1.6}}},
-    Companion{.name = "dependent", .mix = {.shape = Mix::Shape::kDependent}},
-    Companion{.name = "dependent-tasks", .mix = {.shape = Mix::Shape::kDependentTasks}},
-    Companion{.name = "dependent-batches", .mix = {.shape = Mix::Shape::kDependentBatches}},
-    Companion{.name = "plain-threads", .mix = {.workers = Workers::kPlainThreads}},
-    Companion{.name = "sleeping-threads", .mix = {.workers = Workers::kSleepingThreads}},
-    Companion{.name = "stalls", .mix = {.stalls = true}},
-    Companion{.name = "stalled-pipelines", .mix = {.workers = Workers::kPipelines, .stalls = true}},
-    Companion{.name = "far", .delay = std::chrono::microseconds(50)},
-    Companion{.name = "no-flush", .mix = {.flush = false}},
-    Companion{.name = "failure", .event = Companion::Event::kKillServer},
-    Companion{.name = "pause", .event = Companion::Event::kPauseServer},
-    Companion{.name = "stutter", .event = Companion::Event::kStutterServer},
-    Companion{.name = "slow-link", .event = Companion::Event::kSlowLink},
-    Companion{.name = "rolling-restart", .event = Companion::Event::kRollingRestart},
-};
+Mix with(Workers workers, Mix mix = {}) {
+  mix.workers = workers;
+  return mix;
+}
+
+std::vector<Companion> companions() {
+  using Event = Companion::Event;
+  using Shape = Mix::Shape;
+  const auto piped = [](Mix mix = {}) { return with(Workers::kPipelines, mix); };
+  return {
+      {.name = "main", .mix = piped()},
+      {.name = "pipelines", .mix = piped()},
+      {.name = "tasks", .mix = with(Workers::kTasks)},
+      {.name = "event-loops", .mix = with(Workers::kEventLoops)},
+      {.name = "flat", .mix = piped({.zipf = 0.8})},
+      {.name = "all-writes", .mix = piped({.zipf = 0.8, .write_share = 1})},
+      {.name = "write-bursts",
+       .mix = piped({.write_share = 0.9, .bursts = true}),
+       .values = {{.mean_bytes = 64, .sigma = 0.5}}},
+      {.name = "mixed-sizes", .mix = piped(), .values = {{.mean_bytes = 1024, .sigma = 1.6}}},
+      {.name = "dependent", .mix = with(Workers::kTasks, {.shape = Shape::kDependent})},
+      {.name = "dependent-tasks", .mix = with(Workers::kTasks, {.shape = Shape::kDependentTasks})},
+      {.name = "dependent-batches",
+       .mix = with(Workers::kTasks, {.shape = Shape::kDependentBatches})},
+      {.name = "plain-threads", .mix = with(Workers::kPlainThreads)},
+      {.name = "sleeping-threads", .mix = with(Workers::kSleepingThreads)},
+      {.name = "stalls", .mix = with(Workers::kTasks, {.stalls = true})},
+      {.name = "stalled-pipelines", .mix = piped({.stalls = true})},
+      {.name = "far", .mix = piped(), .delay = std::chrono::microseconds(50)},
+      {.name = "no-flush", .mix = piped({.flush = false})},
+      {.name = "failure", .mix = piped(), .event = Event::kKillServer},
+      {.name = "pause", .mix = piped(), .event = Event::kPauseServer},
+      {.name = "stutter", .mix = piped(), .event = Event::kStutterServer},
+      {.name = "slow-link", .mix = piped(), .event = Event::kSlowLink},
+      {.name = "rolling-restart", .mix = piped(), .event = Event::kRollingRestart},
+  };
+}
 
 RunRequest parse_run(const std::string& item, const Companion& usual) {
   const std::size_t at = item.find('@');
@@ -59,9 +68,15 @@ RunRequest parse_run(const std::string& item, const Companion& usual) {
 }  // namespace
 
 Companion Companion::named(std::string_view name) {
+  constexpr std::string_view kInTasks = "tasks+";
+  const bool is_in_tasks = name.starts_with(kInTasks);
   std::string names;
-  for (const Companion& companion : kCompanions) {
-    if (companion.name == name) return companion;
+  for (Companion& companion : companions()) {
+    if (companion.name == name.substr(is_in_tasks ? kInTasks.size() : 0)) {
+      if (is_in_tasks) companion.mix.workers = Workers::kTasks;
+      companion.name = name;
+      return companion;
+    }
     names += fmt::format(" {}", companion.name);
   }
   throw InvalidArgument(fmt::format(R"(there is no companion "{}". Choose from:{})", name, names));

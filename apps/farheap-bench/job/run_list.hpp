@@ -29,10 +29,10 @@ struct Companion {
     bool operator==(const Values&) const = default;
   };
 
-  /// Throws `InvalidArgument`, listing the names.
+  /// "tasks+NAME" is that companion, in tasks. Throws `InvalidArgument`, listing the names.
   static Companion named(std::string_view name);
 
-  std::string_view name;
+  std::string name;
   Mix mix;
   /// In place of the usual injected delay.
   std::optional<Duration> delay;

@@ -14,7 +14,7 @@ namespace farheap::bench {
 
 inline constexpr std::size_t kKeysPerQuery = 16;
 
-/// The defaults are the main job's.
+/// The defaults are the main job's traffic, in tasks.
 struct Mix {
   enum class Shape : std::uint8_t {
     kBatch,
