@@ -1,12 +1,13 @@
-// Batches to and from other libraries, through the Arrow C data interface. No Arrow library is
+// Rows to and from other libraries, through the Arrow C data interface. No Arrow library is
 // needed. A batch is a struct array with a child for each column.
 //
-// Both calls are thread-safe.
+// The calls are thread-safe.
 #pragma once
 
 #include <cstdint>
 
 #include "farheap/batch.hpp"
+#include "farheap/dataframe.hpp"
 
 // The interface's own definitions, under the guard that it prescribes.
 #ifndef ARROW_C_DATA_INTERFACE
@@ -46,17 +47,43 @@ struct ArrowArray {
 
 #endif
 
+#ifndef ARROW_C_STREAM_INTERFACE
+#define ARROW_C_STREAM_INTERFACE
+
+extern "C" {
+
+struct ArrowArrayStream {
+  int (*get_schema)(ArrowArrayStream*, ArrowSchema* out);
+  int (*get_next)(ArrowArrayStream*, ArrowArray* out);
+  const char* (*get_last_error)(ArrowArrayStream*);
+  void (*release)(ArrowArrayStream*);
+  void* private_data;
+};
+}
+
+#endif
+
 namespace farheap {
 
-/// Fills both structures, which the receiver then owns and releases. Numbers and text are handed
-/// over without a copy, as int64, float64, large_utf8, timestamp[us] and bool. A column in which
-/// this batch has a string that is not UTF-8 goes as large_binary.
+/// Fills both structures, which the receiver then owns and releases. The types are int64, float64,
+/// large_utf8, large_binary, timestamp[us], timestamp[ns], duration, decimal128(38) and bool. A
+/// column in which this batch has a string that is not UTF-8 goes as large_binary.
 void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array);
 
+/// A stream of the rows that the view has now, in order. From the first `get_next`, a thread runs
+/// the query a few batches ahead, and releasing the stream stops it. A stream's types cannot
+/// change, so a string that is not UTF-8 is an error. The heap must stay open while it is read.
+void export_arrow(const FrameView& rows, ArrowArrayStream* stream);
+
 /// Copies the rows, and releases both structures even if it throws. It takes integers and floating
-/// point of any width, bool, utf8, large_utf8, binary, large_binary, timestamps, dates, null, and
-/// dictionaries of these. Any other type, or a value that would change, throws `InvalidArgument`
-/// with the column's name.
+/// point of any width, decimals, bool, strings, binary and views of them, timestamps, dates,
+/// durations, null, and dictionaries of these. Any other type, or a value that would change, throws
+/// `InvalidArgument` with the column's name.
 Batch import_arrow(ArrowSchema* schema, ArrowArray* array);
+
+/// Appends a whole stream of such batches atomically and within the budget, and returns how many
+/// rows that was. It releases the stream even if it throws.
+std::uint64_t append_arrow(DataFrame& frame, ArrowArrayStream* stream,
+                           const QueryOptions& options = {});
 
 }  // namespace farheap

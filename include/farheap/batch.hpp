@@ -31,10 +31,46 @@ enum class ColumnType : std::uint8_t {
 /// "int64", "float64", "string", "timestamp" or "bool".
 std::string_view type_name(ColumnType type);
 
+/// What a column's stored values stand for.
+struct LogicalType {
+  enum class Kind : std::uint8_t {
+    /// Just what their `ColumnType` says.
+    kPlain,
+    /// Strings that need not be text.
+    kBinary,
+    /// These three are int64 counts of 10^-scale: of one, of a second, and of a second since 1970.
+    kDecimal,
+    kDuration,
+    kTime,
+  };
+
+  /// From 0 to 18 digits after the point.
+  static constexpr LogicalType decimal(std::uint8_t scale) { return {Kind::kDecimal, scale}; }
+  /// 0 for seconds, 3 for milliseconds, 6 for microseconds or 9 for nanoseconds.
+  static constexpr LogicalType duration(std::uint8_t scale) { return {Kind::kDuration, scale}; }
+  static constexpr LogicalType nanosecond_time() { return {Kind::kTime, 9}; }
+  static constexpr LogicalType binary() { return {Kind::kBinary, 0}; }
+
+  Kind kind = Kind::kPlain;
+  std::uint8_t scale = 0;
+
+  bool operator==(const LogicalType&) const = default;
+};
+
+/// A decimal, a duration or a time in nanoseconds. 12.50 is `{1250, LogicalType::decimal(2)}`.
+/// `==` compares both members.
+struct Quantity {
+  std::int64_t count = 0;
+  LogicalType type;
+
+  bool operator==(const Quantity&) const = default;
+};
+
 /// In UTC.
 using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
-/// A variant. `Cell{}` is null, and the other alternatives are in the order of `ColumnType`.
-struct Cell : std::variant<std::monostate, std::int64_t, double, std::string, Timestamp, bool> {
+/// A variant. `Cell{}` is null, and the next five alternatives are in the order of `ColumnType`.
+struct Cell
+    : std::variant<std::monostate, std::int64_t, double, std::string, Timestamp, bool, Quantity> {
   using variant::variant;
   /// Takes a coarser time before `std::chrono` can overflow: one that is too distant, such as
   /// `sys_days::max()`, becomes the most distant `Timestamp`.
@@ -46,12 +82,18 @@ struct Cell : std::variant<std::monostate, std::int64_t, double, std::string, Ti
 struct Field {
   std::string name;
   ColumnType type = ColumnType::kInt64;
+  LogicalType logical{};
 
   bool operator==(const Field&) const = default;
 };
 using Schema = std::vector<Field>;
 
-/// The buffers are open, for tight loops. What they hold for a null number is unspecified.
+/// That of its `ColumnType`, or else such as "decimal(2)", "duration[ms]" or "timestamp[ns]".
+std::string type_name(const Field& field);
+
+/// Stored values, with no logical type: it gives a decimal as its count, where a `Batch` gives a
+/// `Quantity`. The buffers are open, for tight loops. What they hold for a null number is
+/// unspecified.
 struct Column {
   ColumnType type = ColumnType::kInt64;
   /// Integers, microseconds since 1970, or 0 and 1. For strings, where each ends in `chars`.

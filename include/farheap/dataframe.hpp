@@ -35,7 +35,8 @@ class DataFrame : private detail::FrameSpace, public FrameView {
   FARHEAP_CONTAINER_HANDLE(DataFrame)  // Pass a reference, or share(), which shares the data.
   static std::string type_tag() { return "DataFrame"; }
 
-  /// The rows must have the frame's columns, in its order.
+  /// The rows must have the frame's columns, in its order. A batch's decimals, durations and times
+  /// may have another scale, if no value changes.
   void append(const Batch& rows);
   void append(const FrameView& rows);
   /// Much slower for each row than a batch of thousands.

@@ -60,10 +60,17 @@ class UnseenFailure : public Error {
   std::exception_ptr cause_;
 };
 
-/// The deadline of one of a `Loop`'s operations came first. What had not run by then never will.
+/// The deadline of a query, or of one of a `Loop`'s operations, came first. What had not run by
+/// then never will.
 class DeadlinePassed : public Unavailable {
  public:
   using Unavailable::Unavailable;
+};
+
+/// A query was asked to stop, and has changed nothing.
+class Cancelled : public Error {
+ public:
+  using Error::Error;
 };
 
 /// Every copy of the object is gone or corrupt.

@@ -5,6 +5,10 @@
 // or sum that overflows throws `InvalidArgument`. A null operand gives null, except that `&&` and
 // `||` follow SQL, and so does an undefined result such as 0/0. A timestamp may be compared with
 // ISO 8601 text.
+//
+// Decimals stay exact under `+`, `-`, `*`, `%` and `sum`, with each other and with integers, and
+// throw on overflow even under `wrapping`. Durations add to times and to each other. With floating
+// point, `/`, `mean` or `quantile`, a decimal gives floating point. So does a duration, in seconds.
 #pragma once
 
 #include <chrono>
@@ -55,6 +59,7 @@ class Expr {
   Expr(const char* text) : Expr(constant(std::string(text))) {}
   Expr(std::string_view text) : Expr(constant(std::string(text))) {}
   Expr(const std::string& text) : Expr(constant(text)) {}
+  Expr(Quantity quantity) : Expr(constant(quantity)) {}
   Expr(Timestamp time) : Expr(constant(time)) {}
   template <std::convertible_to<Timestamp::duration> Unit>
   Expr(std::chrono::sys_time<Unit> time) : Expr(detail::saturated<Timestamp>(time)) {}
@@ -67,6 +72,8 @@ class Expr {
   /// Rounds towards zero. A result that does not fit throws, even under `wrapping`.
   Expr to_int() const;
   Expr to_float() const;
+  /// Of a string, so that Arrow takes it whatever its bytes.
+  Expr to_binary() const;
 
   /// Lets the integer arithmetic in this expression wrap round on overflow, as in a hash.
   Expr wrapping() const;
@@ -91,7 +98,7 @@ class Expr {
   Expr floor(detail::TimeSpan step) const;
   /// Moves a timestamp by a number of seconds, to the nearest microsecond.
   Expr add_seconds(const Expr& seconds) const;
-  /// From microseconds since 1970. It undoes `to_int`.
+  /// From microseconds since 1970. It undoes `to_int`. A time in nanoseconds is rounded down.
   Expr to_timestamp() const;
 
   /// Of a string, in bytes.

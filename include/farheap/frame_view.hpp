@@ -6,10 +6,12 @@
 // type throws `InvalidArgument`, and object_space.hpp lists what else a call may throw.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <utility>
 #include <vector>
@@ -36,6 +38,18 @@ enum class Placement : std::uint8_t {
   kServers,
 };
 
+/// Ends a query early, between two blocks of rows. It then has changed nothing. A wait for a pool
+/// that does not answer still lasts for the heap's timeout.
+struct QueryStop {
+  /// The query throws `Cancelled` once this has been asked to stop.
+  std::stop_token token{};
+  /// It throws `DeadlinePassed` from then on.
+  std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::time_point::max();
+
+  /// Throws if it is time to.
+  void check() const;
+};
+
 struct QueryOptions {
   Placement placement = Placement::kAuto;
   /// Zero means one for each core that the process may use.
@@ -43,6 +57,7 @@ struct QueryOptions {
   /// Working memory for one call. It comes out of the runtime's budget. Zero means a quarter of
   /// that, or less while other queries run.
   std::size_t memory_bytes = 0;
+  QueryStop stop{};
 };
 
 /// Nulls come last in either direction, and strings compare by their bytes.

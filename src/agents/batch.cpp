@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "agents/columns.hpp"
+#include "agents/logical_types.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap {
@@ -14,6 +15,7 @@ namespace {
 ColumnType type_of(const Cell& cell) { return static_cast<ColumnType>(cell.index() - 1); }
 
 bool fits(const Cell& cell, ColumnType type) {
+  if (std::holds_alternative<Quantity>(cell)) return false;
   return cell.index() == 0 || type_of(cell) == type ||
          (type_of(cell) == ColumnType::kInt64 && type == ColumnType::kFloat64);
 }
@@ -60,7 +62,7 @@ Cell Column::at(std::size_t row) const {
 void Column::push_back(const Cell& cell) {
   if (!fits(cell, type)) {
     throw InvalidArgument(fmt::format("a cell of type {} cannot go in a column of type {}",
-                                      type_name(type_of(cell)), type_name(type)));
+                                      type_name(agents::field_of(cell)), type_name(type)));
   }
   if (const auto* number = std::get_if<std::int64_t>(&cell)) {
     type == ColumnType::kFloat64 ? push_float(agents::exact_double(*number)) : push_int(*number);
@@ -110,21 +112,36 @@ void Batch::push_back(const std::vector<Cell>& row) {
     throw InvalidArgument(
         fmt::format("the row has {} cells, but there are {} columns", row.size(), columns.size()));
   }
+  const auto refuse = [&](std::size_t i, std::string_view why) {
+    throw InvalidArgument(
+        fmt::format("the column {:?} has type {}, but the row's cell has type {}{}", schema[i].name,
+                    type_name(schema[i]), type_name(agents::field_of(row[i])), why));
+  };
+  const auto is_count = [&](std::size_t i) {
+    return row[i].index() != 0 &&
+           (agents::is_counted(schema.at(i).logical) || std::holds_alternative<Quantity>(row[i]));
+  };
   for (std::size_t i = 0; i < row.size(); ++i) {
     const auto* number = std::get_if<std::int64_t>(&row[i]);
     if (number != nullptr && columns[i].type == ColumnType::kFloat64) agents::exact_double(*number);
-    if (fits(row[i], columns[i].type)) continue;
-    throw InvalidArgument(fmt::format("the column {:?} has type {}, but the row's cell has type {}",
-                                      schema.at(i).name, type_name(columns[i].type),
-                                      type_name(type_of(row[i]))));
+    if (is_count(i)) {
+      if (!agents::exact_count(row[i], schema[i])) refuse(i, ", and a value that it cannot hold");
+    } else if (!fits(row[i], columns[i].type)) {
+      refuse(i, "");
+    }
   }
-  for (std::size_t i = 0; i < row.size(); ++i) columns[i].push_back(row[i]);
+  for (std::size_t i = 0; i < row.size(); ++i) {
+    is_count(i) ? columns[i].push_int(agents::exact_count(row[i], schema[i]).value_or(0))
+                : columns[i].push_back(row[i]);
+  }
 }
 
 std::vector<Cell> Batch::row(std::size_t index) const {
   std::vector<Cell> cells;
   cells.reserve(columns.size());
-  for (const Column& column : columns) cells.push_back(column.at(index));
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    cells.push_back(agents::as_logical(columns[i].at(index), schema.at(i).logical));
+  }
   return cells;
 }
 

@@ -112,9 +112,7 @@ TEST(ArrowTest, ImportsOtherWidthsOffsetsAndDictionaries) {
 
   const std::int64_t big = -2000;
   EXPECT_EQ(Foreign("tsn:UTC", 1, {nullptr, &big}).import()[0][0],
-            Cell(Timestamp(std::chrono::microseconds(-2))));
-  const std::int64_t fine = 1;
-  EXPECT_THAT(refusal([&] { Foreign("tsn:", 1, {nullptr, &fine}).import(); }), HasSubstr("finer"));
+            Cell(Quantity{-2000, LogicalType::nanosecond_time()}));
   EXPECT_THAT(refusal([&] { Foreign("L", 1, {nullptr, &big}).import(); }), HasSubstr("too large"));
   EXPECT_THAT(refusal([&] { Foreign("+l", 1, {}).import(); }), HasSubstr("\"c\" has the format"));
 }
@@ -126,6 +124,18 @@ TEST(ArrowTest, RefusesANameThatItCannotExportWhole) {
     EXPECT_THAT(refusal([&] { export_arrow(Batch(Schema{{name}}), &schema, &array); }),
                 HasSubstr("rename"));
   }
+}
+
+TEST(ArrowTest, RefusesAViewOutsideItsBuffers) {
+  const std::int64_t size = 14;
+  const auto import_view = [&](std::int32_t length, std::int32_t buffer, std::int32_t offset) {
+    const std::array<std::int32_t, 4> view = {length, 0, buffer, offset};
+    return Foreign("vu", 1, {nullptr, view.data(), "-thirteen long", &size}).import();
+  };
+  EXPECT_TRUE(same_rows(import_view(13, 0, 1), {{"thirteen long"}}));
+  EXPECT_THAT(refusal([&] { import_view(14, 0, 1); }), HasSubstr("outside its buffers"));
+  EXPECT_THAT(refusal([&] { import_view(13, 1, 0); }), HasSubstr("outside its buffers"));
+  EXPECT_THAT(refusal([&] { import_view(-1, 0, 0); }), HasSubstr("negative"));
 }
 
 TEST(ArrowTest, ImportsHalfFloats) {

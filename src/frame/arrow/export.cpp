@@ -1,5 +1,7 @@
 // Each exported structure owns its own memory, because a receiver may move a child out of its
 // parent and release the two separately.
+#include "frame/arrow/export.hpp"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,7 +10,6 @@
 #include <utility>
 
 #include "agents/columns.hpp"
-#include "farheap/arrow.hpp"
 #include "farheap/errors.hpp"
 #include "frame/csv/text_input.hpp"
 #include "frame/query/check_batch.hpp"
@@ -17,7 +18,22 @@ namespace farheap {
 namespace {
 
 constexpr std::array<const char*, 5> kFormats = {"l", "g", "U", "tsu:", "b"};
-constexpr const char* kLargeBinary = "Z";
+
+std::string format_of(const Field& field) {
+  constexpr std::string_view kUnits = "smun";
+  switch (field.logical.kind) {
+    case LogicalType::Kind::kBinary:
+      return "Z";
+    case LogicalType::Kind::kDecimal:
+      return fmt::format("d:38,{}", field.logical.scale);
+    case LogicalType::Kind::kDuration:
+      return fmt::format("tD{}", kUnits.at(field.logical.scale / 3));
+    case LogicalType::Kind::kTime:
+      return "tsn:";
+    default:
+      return kFormats.at(static_cast<std::size_t>(field.type));
+  }
+}
 
 /// Owns child structures, and releases those that the receiver has not taken.
 template <class Structure>
@@ -46,6 +62,7 @@ struct SchemaMemory {
 
   Children<ArrowSchema> children;
   std::string name;
+  std::string format;
 };
 
 struct ArrayMemory {
@@ -71,11 +88,10 @@ std::vector<std::uint8_t> to_bits(const std::vector<T>& flags) {
   return bits;
 }
 
-ArrowSchema make_schema(std::unique_ptr<SchemaMemory> memory, const char* format,
-                        std::size_t children) {
-  return {.format = format,
+ArrowSchema make_schema(std::unique_ptr<SchemaMemory> memory, std::size_t children) {
+  return {.format = memory->format.c_str(),
           .name = memory->name.c_str(),
-          .flags = *format == '+' ? 0 : ARROW_FLAG_NULLABLE,
+          .flags = memory->format == "+s" ? 0 : ARROW_FLAG_NULLABLE,
           .n_children = static_cast<std::int64_t>(children),
           .children = memory->children.data(),
           .release = release<SchemaMemory>,
@@ -94,6 +110,16 @@ ArrowArray make_array(std::unique_ptr<ArrayMemory> memory, std::size_t rows, int
           .private_data = memory.release()};
 }
 
+/// Arrow's decimal has 128 bits.
+std::vector<std::int64_t> widened(const std::vector<std::int64_t>& counts) {
+  std::vector<std::int64_t> words(2 * counts.size());
+  for (std::size_t i = 0; i < counts.size(); ++i) {
+    words[2 * i] = counts[i];
+    words[2 * i + 1] = counts[i] < 0 ? -1 : 0;
+  }
+  return words;
+}
+
 // A receiver may rely on a large_utf8 column being that, without looking. Each string must be whole
 // by itself.
 bool has_only_utf8(const Column& column) {
@@ -110,13 +136,14 @@ bool has_only_utf8(const Column& column) {
   return true;
 }
 
-ArrowArray export_column(Column from) {
+ArrowArray export_column(Column from, LogicalType logical) {
   auto memory = std::make_unique<ArrayMemory>(0);
   Column& column = memory->column = std::move(from);
   agents::null_nans(column);
   const std::size_t rows = column.size();
   const bool is_text = column.type == ColumnType::kString;
   if (!column.valid.empty()) memory->buffers[0] = (memory->validity = to_bits(column.valid)).data();
+  if (logical.kind == LogicalType::Kind::kDecimal) column.ints = widened(column.ints);
   if (is_text) {
     column.ints.insert(column.ints.begin(), 0);
     memory->buffers[2] = column.chars.data();
@@ -131,33 +158,60 @@ ArrowArray export_column(Column from) {
   return make_array(std::move(memory), rows, is_text ? 3 : 2, 0);
 }
 
+bool is_bad_text(const Field& field, const Column& column) {
+  return field.logical != LogicalType::binary() && !has_only_utf8(column);
+}
+
+ArrowArray export_columns(const Schema& schema, agents::Columns columns) {
+  const std::size_t rows = columns.empty() ? 0 : agents::row_count(columns);
+  auto arrays = std::make_unique<ArrayMemory>(columns.size());
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    *arrays->children.data()[i] = export_column(std::move(columns[i]), schema[i].logical);
+  }
+  return make_array(std::move(arrays), rows, 1, columns.size());
+}
+
 }  // namespace
+
+frame::ArrowOwner<ArrowSchema> frame::export_schema(const Schema& schema) {
+  auto fields = std::make_unique<SchemaMemory>(schema.size());
+  for (std::size_t i = 0; i < schema.size(); ++i) {
+    const std::string& name = schema[i].name;
+    if (name.find('\0') != std::string::npos || sound_text_bytes(name) != name.size()) {
+      throw InvalidArgument(
+          fmt::format("Arrow needs names in UTF-8 with no NUL; rename the column {:?}", name));
+    }
+    auto field = std::make_unique<SchemaMemory>(0);
+    field->name = name;
+    field->format = format_of(schema[i]);
+    *fields->children.data()[i] = make_schema(std::move(field), 0);
+  }
+  fields->format = "+s";
+  return ArrowOwner(make_schema(std::move(fields), schema.size()));
+}
+
+frame::ArrowOwner<ArrowArray> frame::export_rows(const Schema& schema, agents::Columns columns) {
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    if (!is_bad_text(schema[i], columns[i])) continue;
+    throw InvalidArgument(fmt::format(
+        "the column {:?} has a string that is not UTF-8; replace it with its to_binary()",
+        schema[i].name));
+  }
+  return ArrowOwner(export_columns(schema, std::move(columns)));
+}
 
 void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array) {
   if (schema == nullptr || array == nullptr) {
     throw InvalidArgument("export_arrow needs a schema and an array to fill");
   }
   frame::check_batch(batch);
-  for (const auto& [name, type] : batch.schema) {
-    if (name.find('\0') == std::string::npos && frame::sound_text_bytes(name) == name.size())
-      continue;
-    throw InvalidArgument(
-        fmt::format("Arrow needs names in UTF-8 with no NUL; rename the column {:?}", name));
+  for (std::size_t i = 0; i < batch.columns.size(); ++i) {
+    Field& field = batch.schema[i];
+    if (is_bad_text(field, batch.columns[i])) field.logical = LogicalType::binary();
   }
-  const std::size_t rows = batch.size();
-  const std::size_t columns = batch.columns.size();
-  auto fields = std::make_unique<SchemaMemory>(columns);
-  auto arrays = std::make_unique<ArrayMemory>(columns);
-  for (std::size_t i = 0; i < columns; ++i) {
-    auto field = std::make_unique<SchemaMemory>(0);
-    field->name = batch.schema[i].name;
-    const char* format = kFormats[static_cast<std::size_t>(batch.schema[i].type)];
-    if (!has_only_utf8(batch.columns[i])) format = kLargeBinary;
-    *fields->children.data()[i] = make_schema(std::move(field), format, 0);
-    *arrays->children.data()[i] = export_column(std::move(batch.columns[i]));
-  }
-  *schema = make_schema(std::move(fields), "+s", columns);
-  *array = make_array(std::move(arrays), rows, 1, columns);
+  frame::ArrowOwner<ArrowSchema> fields = frame::export_schema(batch.schema);
+  *array = export_columns(batch.schema, std::move(batch.columns));
+  *schema = fields.take();
 }
 
 }  // namespace farheap

@@ -1,14 +1,18 @@
 // The interface does not give buffers' sizes, so the producer is trusted for those. All else that
 // can be checked is.
+#include "frame/arrow/import.hpp"
+
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <array>
+#include <charconv>
 #include <cmath>
 #include <utility>
 #include <vector>
 
 #include "agents/columns.hpp"
-#include "farheap/arrow.hpp"
+#include "agents/logical_types.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/wire.hpp"
 
@@ -19,30 +23,42 @@ void require(bool condition, const char* fault) {
   if (!condition) throw InvalidArgument(fault);
 }
 
-/// Some consecutive rows of an array. If `used` is given, the rows that it leaves out are null.
+/// Some consecutive rows of an array, or else the `picked` rows of a dictionary.
 class Slice {
  public:
-  Slice(const ArrowArray& array, std::int64_t first, std::int64_t rows,
-        const std::vector<bool>* used = nullptr)
-      : array_(array), first_(array.offset + first), rows_(rows), used_(used) {
+  Slice(const ArrowArray& array, std::int64_t first, std::int64_t rows)
+      : array_(array), first_(array.offset + first), rows_(rows) {
     require(array.offset >= 0 && rows >= 0 && array.length >= first + rows,
             "has a wrong length or offset");
   }
+  // An entry that no row uses may be one that a frame cannot hold.
+  Slice(const ArrowArray& dictionary, const Column& picked) : Slice(dictionary, 0, 0) {
+    picked_ = &picked;
+    rows_ = static_cast<std::int64_t>(picked.size());
+    for (std::size_t row = 0; row < picked.size(); ++row) {
+      require(picked.is_null(row) || (picked.ints[row] >= 0 && picked.ints[row] < array_.length),
+              "has an index outside its dictionary");
+    }
+  }
 
+  const ArrowArray& array() const { return array_; }
   std::int64_t rows() const { return rows_; }
   bool is_null(std::int64_t row) const {
-    if (used_ != nullptr && !(*used_)[static_cast<std::size_t>(row)]) return true;
+    if (picked_ != nullptr && picked_->is_null(static_cast<std::size_t>(row))) return true;
     return array_.null_count != 0 && array_.n_buffers > 0 && array_.buffers[0] != nullptr &&
            !bit(0, row);
   }
   bool bit(int index, std::int64_t row) const {
-    return ((buffer(index)[(first_ + row) / 8] >> ((first_ + row) % 8)) & 1) != 0;
+    return ((buffer(index)[place(row) / 8] >> (place(row) % 8)) & 1) != 0;
+  }
+  const char* bytes(std::int64_t row, std::int64_t width) const {
+    return buffer(1) + place(row) * width;
   }
   template <class T>
   T value(std::int64_t row) const {
-    return protocol::load<T>(buffer(1) + (first_ + row) * std::int64_t{sizeof(T)});
+    return protocol::load<T>(bytes(row, sizeof(T)));
   }
-  const char* buffer(int index) const {
+  const char* buffer(std::int64_t index) const {
     require(index < array_.n_buffers && array_.buffers[index] != nullptr, "lacks a buffer");
     return static_cast<const char*>(array_.buffers[index]);
   }
@@ -50,16 +66,27 @@ class Slice {
   template <class Push>
   Column convert(ColumnType type, Push push) const {
     Column column{.type = type};
+    const auto count = static_cast<std::size_t>(rows_);
+    type == ColumnType::kFloat64 ? column.floats.reserve(count) : column.ints.reserve(count);
     for (std::int64_t row = 0; row < rows_; ++row)
       is_null(row) ? column.push_null() : push(column, row);
     return column;
   }
 
  private:
+  std::int64_t place(std::int64_t row) const {
+    return first_ + (picked_ != nullptr ? picked_->ints[static_cast<std::size_t>(row)] : row);
+  }
+
   const ArrowArray& array_;
   std::int64_t first_;
   std::int64_t rows_;
-  const std::vector<bool>* used_;
+  const Column* picked_ = nullptr;
+};
+
+struct Imported {
+  Column column;
+  LogicalType logical{};
 };
 
 template <class T>
@@ -90,15 +117,13 @@ Column import_halves(const Slice& slice) {
   });
 }
 
-/// A unit is `multiplier` / `divisor` microseconds.
+/// A unit is `multiplier` microseconds.
 template <class T>
-Column import_times(const Slice& slice, std::int64_t multiplier, std::int64_t divisor = 1) {
+Column import_times(const Slice& slice, std::int64_t multiplier) {
   return slice.convert(ColumnType::kTimestamp, [&](Column& column, std::int64_t row) {
     const std::int64_t units = slice.value<T>(row);
     std::int64_t micros = 0;
-    require(units % divisor == 0, "has times finer than a microsecond; round them first");
-    require(!__builtin_mul_overflow(units / divisor, multiplier, &micros),
-            "has a time out of range");
+    require(!__builtin_mul_overflow(units, multiplier, &micros), "has a time out of range");
     column.push_int(micros);
   });
 }
@@ -107,13 +132,60 @@ template <class Offset>
 Column import_strings(const Slice& slice) {
   return slice.convert(ColumnType::kString, [&](Column& column, std::int64_t row) {
     const auto begin = slice.value<Offset>(row);
-    const auto end = slice.value<Offset>(row + 1);
+    const auto end = protocol::load<Offset>(slice.bytes(row, sizeof(Offset)) + sizeof(Offset));
     require(begin >= 0 && begin <= end, "has offsets that do not ascend");
     column.push_text(begin == end ? "" : std::string_view(slice.buffer(2) + begin, end - begin));
   });
 }
 
-Column import_values(std::string_view format, const Slice& slice) {
+/// A view has a length, and then up to 12 bytes, or else a prefix, a buffer's index and an offset.
+/// The array's last buffer has the sizes of those that hold text.
+Column import_views(const Slice& slice) {
+  return slice.convert(ColumnType::kString, [&](Column& column, std::int64_t row) {
+    const char* view = slice.bytes(row, 16);
+    const std::int64_t length = protocol::load<std::int32_t>(view);
+    require(length >= 0, "has a view of negative length");
+    if (length <= 12) return column.push_text({view + 4, view + 4 + length});
+    const std::int64_t index = protocol::load<std::int32_t>(view + 8);
+    const std::int64_t offset = protocol::load<std::int32_t>(view + 12);
+    const std::int64_t last = slice.array().n_buffers - 1;
+    require(index >= 0 && index + 2 < last && offset >= 0 &&
+                offset + length <= protocol::load<std::int64_t>(slice.buffer(last) + 8 * index),
+            "has a view outside its buffers");
+    column.push_text({slice.buffer(index + 2) + offset, static_cast<std::size_t>(length)});
+  });
+}
+
+/// `parameters` is "precision,scale", and perhaps ",bits".
+Imported import_decimals(std::string_view parameters, const Slice& slice) {
+  std::array<int, 3> numbers = {0, -1, 128};
+  const char* at = parameters.data();
+  const char* const end = at + parameters.size();
+  for (int& number : numbers) {
+    at = std::from_chars(at, end, number).ptr;
+    if (at != end && *at == ',') ++at;
+  }
+  const int scale = numbers[1];
+  const int bits = numbers[2];
+  require(at == end && (bits == 32 || bits == 64 || bits == 128 || bits == 256),
+          "has a decimal of unknown form");
+  require(scale >= 0 && scale <= agents::kMaxScale,
+          "has decimals whose scale is not from 0 to 18; cast them first");
+  const auto logical = LogicalType::decimal(static_cast<std::uint8_t>(scale));
+  if (bits == 32) return {import_numbers<std::int32_t>(slice), logical};
+  const auto push = [&](Column& column, std::int64_t row) {
+    const char* words = slice.bytes(row, bits / 8);
+    const auto count = protocol::load<std::int64_t>(words);
+    for (int byte = 8; byte < bits / 8; byte += 8) {
+      require(protocol::load<std::int64_t>(words + byte) == (count < 0 ? -1 : 0),
+              "has a decimal with too many digits: a frame holds 18");
+    }
+    column.push_int(count);
+  };
+  return {slice.convert(ColumnType::kInt64, push), logical};
+}
+
+Column import_plain(std::string_view format, const Slice& slice) {
   if (format == "c") return import_numbers<std::int8_t>(slice);
   if (format == "C") return import_numbers<std::uint8_t>(slice);
   if (format == "s") return import_numbers<std::int16_t>(slice);
@@ -125,14 +197,14 @@ Column import_values(std::string_view format, const Slice& slice) {
   if (format == "e") return import_halves(slice);
   if (format == "f") return import_numbers<float>(slice);
   if (format == "g") return import_numbers<double>(slice);
-  if (format == "u" || format == "z") return import_strings<std::int32_t>(slice);
-  if (format == "U" || format == "Z") return import_strings<std::int64_t>(slice);
+  if (format == "u") return import_strings<std::int32_t>(slice);
+  if (format == "U") return import_strings<std::int64_t>(slice);
+  if (format == "vu") return import_views(slice);
   if (format == "tdD") return import_times<std::int32_t>(slice, 86'400'000'000);
   // A time zone may follow, but the values are in UTC whatever it is.
   if (format.starts_with("tss:")) return import_times<std::int64_t>(slice, 1'000'000);
   if (format.starts_with("tsm:") || format == "tdm") return import_times<std::int64_t>(slice, 1000);
   if (format.starts_with("tsu:")) return import_times<std::int64_t>(slice, 1);
-  if (format.starts_with("tsn:")) return import_times<std::int64_t>(slice, 1, 1000);
   if (format == "b") {
     return slice.convert(ColumnType::kBool, [&](Column& column, std::int64_t row) {
       column.push_int(slice.bit(1, row) ? 1 : 0);
@@ -144,37 +216,71 @@ Column import_values(std::string_view format, const Slice& slice) {
   throw InvalidArgument(fmt::format("has the format {:?}, which a frame cannot hold", format));
 }
 
-Column import_column(const ArrowSchema& schema, const ArrowArray& array, std::int64_t first,
-                     std::int64_t rows, const std::vector<bool>* used = nullptr) {
-  require(schema.format != nullptr, "has no format");
-  Column values = import_values(schema.format, Slice(array, first, rows, used));
-  if (schema.dictionary == nullptr) return values;
+Imported import_values(std::string_view format, const Slice& slice) {
+  constexpr std::array<std::string_view, 4> kDurations = {"tDs", "tDm", "tDu", "tDn"};
+  if (format == "z") return {import_strings<std::int32_t>(slice), LogicalType::binary()};
+  if (format == "Z") return {import_strings<std::int64_t>(slice), LogicalType::binary()};
+  if (format == "vz") return {import_views(slice), LogicalType::binary()};
+  if (format.starts_with("d:")) return import_decimals(format.substr(2), slice);
+  if (format.starts_with("tsn:")) {
+    return {import_numbers<std::int64_t>(slice), LogicalType::nanosecond_time()};
+  }
+  for (std::size_t i = 0; i < kDurations.size(); ++i) {
+    if (format != kDurations[i]) continue;
+    return {import_numbers<std::int64_t>(slice),
+            LogicalType::duration(static_cast<std::uint8_t>(3 * i))};
+  }
+  return {import_plain(format, slice)};
+}
 
-  require(array.dictionary != nullptr && array.dictionary->length >= 0 &&
-              values.type == ColumnType::kInt64,
-          "has a bad dictionary");
-  // An entry that no row uses may be one that a frame cannot hold.
-  std::vector<bool> in_use(static_cast<std::size_t>(array.dictionary->length));
-  for (std::size_t row = 0; row < values.size(); ++row) {
-    if (values.is_null(row)) continue;
-    const auto entry = static_cast<std::size_t>(values.ints[row]);
-    require(entry < in_use.size(), "has an index outside its dictionary");
-    in_use[entry] = true;
-  }
-  const Column entries =
-      import_column(*schema.dictionary, *array.dictionary, 0, array.dictionary->length, &in_use);
-  Column column{.type = entries.type};
-  for (std::size_t row = 0; row < values.size(); ++row) {
-    if (values.is_null(row)) {
-      column.push_null();
-    } else {
-      agents::append_cell(column, entries, static_cast<std::size_t>(values.ints[row]));
-    }
-  }
-  return column;
+Imported import_column(const ArrowSchema& schema, const Slice& slice) {
+  require(schema.format != nullptr, "has no format");
+  Imported values = import_values(schema.format, slice);
+  if (schema.dictionary == nullptr) return values;
+  const ArrowArray* entries = slice.array().dictionary;
+  require(entries != nullptr && values.column.type == ColumnType::kInt64, "has a bad dictionary");
+  return import_column(*schema.dictionary, Slice(*entries, values.column));
+}
+
+void require_record_batch(bool condition) {
+  require(condition, "a frame needs a record batch: a struct array with a child for each field");
 }
 
 }  // namespace
+
+Schema frame::import_schema(const ArrowSchema& schema) {
+  require_record_batch(schema.n_children >= 0);
+  ArrowArray nothing{};
+  nothing.dictionary = &nothing;
+  std::vector<ArrowArray*> children(static_cast<std::size_t>(schema.n_children), &nothing);
+  return import_rows(schema, {.n_children = schema.n_children, .children = children.data()}, 0, 0)
+      .schema;
+}
+
+Batch frame::import_rows(const ArrowSchema& schema, const ArrowArray& array, std::int64_t first,
+                         std::int64_t rows) {
+  require_record_batch(schema.format != nullptr && std::string_view(schema.format) == "+s" &&
+                       schema.n_children == array.n_children && array.offset >= 0 &&
+                       array.length >= 0);
+  const Slice whole(array, first, rows);
+  for (std::int64_t row = 0; row < whole.rows(); ++row) {
+    require(!whole.is_null(row), "the Arrow struct array has null rows; flatten it first");
+  }
+
+  Batch batch;
+  for (std::int64_t i = 0; i < schema.n_children; ++i) {
+    const ArrowSchema& field = *schema.children[i];
+    const std::string name = field.name != nullptr ? field.name : "";
+    try {
+      Imported values = import_column(field, Slice(*array.children[i], array.offset + first, rows));
+      batch.schema.push_back({name, values.column.type, values.logical});
+      batch.columns.push_back(std::move(values.column));
+    } catch (const InvalidArgument& fault) {
+      throw InvalidArgument(fmt::format("the Arrow column {:?} {}", name, fault.what()));
+    }
+  }
+  return batch;
+}
 
 Batch import_arrow(ArrowSchema* schema, ArrowArray* array) {
   const auto is_live = [](auto* structure) {
@@ -185,27 +291,7 @@ Batch import_arrow(ArrowSchema* schema, ArrowArray* array) {
     if (is_live(array)) array->release(array);
   };
   require(is_live(schema) && is_live(array), "the Arrow schema or array is null or was released");
-  require(schema->format != nullptr && std::string_view(schema->format) == "+s" &&
-              schema->n_children == array->n_children && array->offset >= 0 && array->length >= 0,
-          "import_arrow needs a record batch: a struct array with a child for each field");
-  const Slice whole(*array, 0, array->length);
-  for (std::int64_t row = 0; row < whole.rows(); ++row) {
-    require(!whole.is_null(row), "the Arrow struct array has null rows; flatten it first");
-  }
-
-  Batch batch;
-  for (std::int64_t i = 0; i < schema->n_children; ++i) {
-    const ArrowSchema& field = *schema->children[i];
-    const std::string name = field.name != nullptr ? field.name : "";
-    try {
-      batch.columns.push_back(
-          import_column(field, *array->children[i], array->offset, array->length));
-    } catch (const InvalidArgument& fault) {
-      throw InvalidArgument(fmt::format("the Arrow column {:?} {}", name, fault.what()));
-    }
-    batch.schema.push_back({name, batch.columns.back().type});
-  }
-  return batch;
+  return frame::import_rows(*schema, *array, 0, array->length);
 }
 
 }  // namespace farheap

@@ -9,6 +9,7 @@
 #include <ostream>
 #include <span>
 
+#include "agents/logical_types.hpp"
 #include "base/uncancellable.hpp"
 #include "frame/csv/cells.hpp"
 #include "frame/csv/output_file.hpp"
@@ -61,10 +62,31 @@ void format_string(std::string_view text, TextStyle style, const CsvWriteOptions
               may_guard && adds_guard(text, needs_guards && passes_for_value(text), options), out);
 }
 
-void format_cell(const Column& column, std::size_t row, TextStyle style,
+/// A duration is written as its seconds.
+void format_quantity(std::int64_t count, LogicalType type, std::string& out) {
+  const std::int64_t one = agents::power_of_ten(type.scale);
+  if (type.kind == LogicalType::Kind::kTime) {
+    const bool borrow = count % one < 0;
+    format_timestamp(Timestamp(std::chrono::seconds(count / one - (borrow ? 1 : 0))), out);
+    if (count % one != 0) out += fmt::format(".{:09}", count % one + (borrow ? one : 0));
+  } else if (type.scale == 0) {
+    out += fmt::to_string(count);
+  } else {
+    out += fmt::format("{}{}.{:0{}}", count < 0 ? "-" : "", std::abs(count / one),
+                       std::abs(count % one), int{type.scale});
+  }
+}
+
+void format_cell(const Column& column, LogicalType logical, std::size_t row, TextStyle style,
                  const CsvWriteOptions& options, std::string& out) {
   if (column.is_null(row)) {
     if (style.quotes_nulls) out += "\"\"";
+    return;
+  }
+  if (agents::is_counted(logical)) {
+    format_quantity(column.ints[row], logical, out);
+    // Between semicolons, 1.234 could mean 1234.
+    if (options.delimiter == ';' && logical.scale == 3) out += '0';
     return;
   }
   std::array<char, 32> digits;  // NOLINT(*-member-init)
@@ -121,12 +143,12 @@ std::string format_header(const Schema& schema, const CsvWriteOptions& options) 
   return out;
 }
 
-std::string format_rows(const Columns& columns, std::span<const TextStyle> styles,
-                        const CsvWriteOptions& options) {
+std::string format_rows(const Schema& schema, const Columns& columns,
+                        std::span<const TextStyle> styles, const CsvWriteOptions& options) {
   std::string out;
   for (std::size_t row = 0; row < agents::row_count(columns); ++row) {
     for (std::size_t i = 0; i < columns.size(); ++i) {
-      format_cell(columns[i], row, styles[i], options, out);
+      format_cell(columns[i], schema[i].logical, row, styles[i], options, out);
       out += options.delimiter;
     }
     out.back() = '\n';
@@ -173,7 +195,7 @@ std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
     write(frame::format_header(job.schema, options), 0, false);
   }
   frame::scan_rows(job, [&](unsigned /*thread*/, const agents::Columns& batch) {
-    return [&write, text = frame::format_rows(batch, styles, options),
+    return [&write, text = frame::format_rows(job.schema, batch, styles, options),
             count = agents::row_count(batch)] { write(text, count, false); };
   });
   write("", 0, true);

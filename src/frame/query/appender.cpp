@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "farheap/codec.hpp"
 #include "frame/query/row_scan.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -69,14 +70,13 @@ void erase_lost_append_on_opening(const ObjectSpace& space) try {
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the frame's rows can still be read.
 }
 
-Appender::Appender(const ObjectSpace& space, const Schema& schema)
-    : space_(space), state_(FrameState::for_writer(space)), turn_(*state_) {
+Appender::Appender(const ObjectSpace& space, const Schema& schema, QueryStop stop)
+    : space_(space), stop_(std::move(stop)), state_(FrameState::for_writer(space)), turn_(*state_) {
   check_schema(schema);
   state_->free_unkept_rows();
   const Source now = snapshot_table(space_, &header_);
   if (now.schema.empty()) {
-    for (const Field& field : schema) header_.names.push_back(field.name);
-    header_.types = agents::types_of(schema);
+    header_.set_schema(schema);
   } else if (now.schema != schema) {
     throw TypeMismatch(
         fmt::format("the frame's columns are {}, not {}", describe(now.schema), describe(schema)));
@@ -85,9 +85,9 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema)
   if (!std::exchange(state_->swept, false)) erase_lost_append(space_, header_.stored);
   page_number_ = groups / kPageGroups;
   page_ = read_index_page(space_, page_number_, groups);
-  writer_.emplace(space_, header_.types, header_.stored,
+  writer_.emplace(space_, agents::types_of(schema), header_.stored,
                   [this](const Extent& stored) { before_put(stored); });
-  Columns tail = agents::empty_columns(header_.types);
+  Columns tail = agents::empty_columns(agents::types_of(schema));
   for (const std::string& group : now.tail) agents::RowGroup(group).append_to(tail);
   add(tail);
 }
@@ -104,6 +104,8 @@ Appender::~Appender() {
 }
 
 void Appender::before_put(const Extent& stored) {
+  pause_point("frame.storing_group");
+  stop_.check();
   const std::uint64_t written = stored.objects - header_.stored.objects;
   if (written > 0 && stored.objects + kReserveGroups > reserved_groups_) {
     reserved_groups_ = stored.objects + 2 * kReserveGroups + written / 4;
@@ -156,10 +158,11 @@ void Appender::commit() {
   if (last.bytes.size() > kMaxChunkBytes) writer_->put(std::exchange(last, {}));
   if (writer_->stored().objects > header_.stored.objects) put_index_page();
   require_sound_shards();
+  stop_.check();
 
   Header header{.stored = writer_->stored(),
                 .names = header_.names,
-                .types = header_.types,
+                .type_codes = header_.type_codes,
                 .dropped = header_.dropped};
   const std::string tail = extend_tail(header, last);
   const std::string bytes = encode_header(header) + tail;
@@ -218,7 +221,7 @@ ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(A
 void fill_result(const Job& job, const ObjectSpace& space, const Schema& schema,
                  FunctionRef<void(Appender&)> fill) {
   FrameState::for_writer(space)->swept = true;
-  Appender appender(space, schema);
+  Appender appender(space, schema, job.resources.stop);
   job.source.explain_budget_errors([&] {
     fill(appender);
     appender.commit();

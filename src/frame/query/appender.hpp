@@ -20,7 +20,7 @@ namespace farheap::frame {
 class Appender {
  public:
   /// Throws `TypeMismatch` if the frame has another schema.
-  Appender(const ObjectSpace& space, const Schema& schema);
+  Appender(const ObjectSpace& space, const Schema& schema, QueryStop stop = {});
   Appender(const Appender&) = delete;
   Appender& operator=(const Appender&) = delete;
   ~Appender();
@@ -37,6 +37,7 @@ class Appender {
   void require_sound_shards() const;
 
   ObjectSpace space_;
+  QueryStop stop_;
   std::shared_ptr<FrameState> state_;
   FrameState::Turn turn_;
   Header header_;

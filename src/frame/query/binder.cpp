@@ -9,7 +9,9 @@
 #include <optional>
 
 #include "agents/columns.hpp"
+#include "agents/logical_types.hpp"
 #include "agents/value_set.hpp"
+#include "frame/query/logical_operations.hpp"
 #include "frame/query/timestamp_text.hpp"
 
 namespace farheap::frame {
@@ -73,34 +75,51 @@ Timestamp timestamp_in(std::string_view text) {
 
 }  // namespace
 
-Register Binder::bind(const Expr& expr, bool wraps) {
+Value Binder::bind_value(const Expr& expr, bool wraps) {
   const ExprNode& node = unwrap(expr);
   wraps = wraps || node.wraps;
   if (const auto found = bound_.find({&node, wraps}); found != bound_.end())
     return found->second.second;
   if (node.op == Op::kLoad) {
-    return plan_.outputs[agents::find_field(schema_, std::get<std::string>(node.value))];
+    const std::size_t column = agents::find_field(schema_, std::get<std::string>(node.value));
+    return {plan_.outputs[column], schema_[column].logical};
   }
-  if (node.op == Op::kConstant) return emit_constant(node.value);
+  if (node.op == Op::kConstant) return bind_constant(node.value);
   if (node.op == Op::kRowNumber && plan_.layout.shape == agents::Shape::kEntries) {
     throw InvalidArgument("a map's entries have no row numbers; collect() them first");
   }
+  std::vector<Value> values;
   std::vector<Register> operands;
+  values.reserve(node.operands.size());
   operands.reserve(node.operands.size());
-  for (const Expr& operand : node.operands) operands.push_back(bind(operand, wraps));
-  const Register reg = node.op == Op::kIsIn ? emit_is_in(operands[0], node.list)
-                                            : emit_operation(node.op, std::move(operands), wraps);
-  bound_.try_emplace({&node, wraps}, expr, reg);
-  return reg;
+  for (const Expr& operand : node.operands) {
+    operands.push_back(values.emplace_back(bind_value(operand, wraps)).reg);
+  }
+  Value result;
+  if (LogicalOperations::are_needed(node, values)) {
+    result = LogicalOperations(*this, node, std::move(values), wraps).emit();
+  } else {
+    result.reg = node.op == Op::kIsIn ? emit_is_in(operands[0], node.list)
+                                      : emit_operation(node.op, std::move(operands), wraps);
+  }
+  bound_.try_emplace({&node, wraps}, expr, result);
+  return result;
+}
+
+Value Binder::bind_constant(const Cell& value) {
+  const auto* quantity = std::get_if<Quantity>(&value);
+  if (quantity == nullptr) return {emit_constant(value)};
+  return {emit_constant(quantity->count), agents::field_of(value).logical};
 }
 
 void Binder::add_filter(const Expr& condition, bool wraps) {
   wraps = wraps || unwrap(condition).wraps;
   std::vector<Register>& filters = plan_.filters;
-  const Register reg = bind(condition, wraps);
+  const Value test = bind_value(condition, wraps);
+  const Register reg = test.reg;
   if (type_of(reg) != ColumnType::kBool) {
     throw InvalidArgument(fmt::format("a filter needs a condition, but this expression has type {}",
-                                      type_name(type_of(reg))));
+                                      type_name(field_of(test))));
   }
   if (std::ranges::count(filters, reg) > 0) return;
   // Servers take only so many. A joined one is also computed for the rows that the other drops.

@@ -4,13 +4,16 @@
 
 #include <algorithm>
 
+#include "agents/logical_types.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap::frame {
 namespace {
 
-std::string_view find_fault(const Column& column, ColumnType type, std::size_t rows) {
+std::string_view find_fault(const Column& column, const Field& field, std::size_t rows) {
+  const ColumnType type = field.type;
   if (column.type != type || type > ColumnType::kLast) return "does not have its field's type";
+  if (!agents::has_valid_type(field)) return "has no valid type";
   if (column.size() != rows) return "does not have as many rows as the first";
   if (column.ints.size() + column.floats.size() != rows) return "has values in the wrong buffer";
   if (type != ColumnType::kString && !column.chars.empty()) return "has text, but is not a string";
@@ -41,7 +44,7 @@ void check_batch(const Batch& batch) {
                                       batch.columns.size(), batch.schema.size()));
   }
   for (std::size_t i = 0; i < batch.columns.size(); ++i) {
-    const std::string_view fault = find_fault(batch.columns[i], batch.schema[i].type, batch.size());
+    const std::string_view fault = find_fault(batch.columns[i], batch.schema[i], batch.size());
     if (fault.empty()) continue;
     throw InvalidArgument(fmt::format("the batch's column {:?} {}", batch.schema[i].name, fault));
   }

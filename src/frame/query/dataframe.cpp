@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "agents/logical_types.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/bulk_rows.hpp"
 #include "frame/query/check_batch.hpp"
@@ -34,7 +35,9 @@ bool has_nan(const Column& column) {
 DataFrame::DataFrame(ObjectSpace space, const Schema& schema)
     : DataFrame(QueryOptions{}, std::move(space)) {
   frame::erase_lost_append_on_opening(own_space);
-  if (!schema.empty() && frame::read_schema(own_space) != schema) append(Batch(schema));
+  if (!schema.empty() && frame::read_schema(own_space) != schema) {
+    frame::Appender(own_space, schema).commit();
+  }
 }
 
 DataFrame::DataFrame(const QueryOptions& options, ObjectSpace space)
@@ -46,7 +49,7 @@ DataFrame::DataFrame(const QueryOptions& options, const std::shared_ptr<frame::D
       FrameView(view_of_table(own_space, options, join)) {}
 
 const ObjectSpace& DataFrame::space() const {
-  if (unwrap(*this).join) unwrap(*this).join->finish();
+  if (unwrap(*this).join) unwrap(*this).join->finish({});
   return own_space;
 }
 
@@ -70,6 +73,12 @@ void DataFrame::append(const Batch& rows) {
     return append(cleaned);
   }
   if (frame::try_append_to_tail(space(), rows)) return;
+  if (const Schema own = frame::read_schema(own_space);
+      own != rows.schema && agents::can_convert(rows.schema, own)) {
+    Batch converted = rows;
+    agents::convert(converted, own);
+    return append(converted);
+  }
   // A large batch is encoded before its turn, so that appending threads overlap.
   std::vector<frame::PackedRows> slices;
   if (rows.size() >= frame::slice_rows(rows.columns)) {
@@ -85,7 +94,7 @@ void DataFrame::append(const Batch& rows) {
 void DataFrame::append(const FrameView& rows) {
   const frame::Job job = unwrap(rows).start();
   if (job.schema.empty()) return;
-  frame::Appender appender(space(), job.schema);
+  frame::Appender appender(space(), job.schema, job.resources.stop);
   appender.add(job);
   appender.commit();
 }

@@ -23,7 +23,7 @@ View frozen(const View& view) {
   copy.schema = std::move(job.schema);
   if (const auto rows = view.join ? view.join->await_rows() : nullptr) {
     copy.snapshot = [join = view.join, rows] {
-      join->finish();
+      join->finish({});
       return *rows;
     };
   } else {
@@ -110,7 +110,7 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
                         &unwrap(lefts.source.space).heap() == &unwrap(rights.source.space).heap() &&
                         join->depth_ < kMostNestedJoins;
   if (may_wait) return announced(std::move(join));
-  join->finish();
+  join->finish(left.options.stop);
   for (const auto& map : maps) {
     if (map) map->check();
   }
@@ -134,11 +134,11 @@ std::shared_ptr<const Source> DeferredJoin::await_rows() {
   return rows;
 }
 
-void DeferredJoin::finish() {
+void DeferredJoin::finish(const QueryStop& stop) {
   const std::scoped_lock lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
   if (finished_) return;
-  if (sides_) run(*sides_, spec_, result_);
+  if (sides_) run(*sides_, spec_, result_, stop);
   sides_.reset();  // If what follows throws, a retry must not append the rows again.
   part_.reset();
   if (const auto rows = awaited_rows_.lock()) *rows = snapshot_table(result_);
@@ -147,7 +147,7 @@ void DeferredJoin::finish() {
 
 void DeferredJoin::let_go() {
   try {
-    finish();
+    finish({});
   } catch (const Unavailable&) {
     throw;  // The removal can be repeated, and the join with it.
   } catch (const UsageError&) {
@@ -161,7 +161,8 @@ void DeferredJoin::let_go() {
   }
 }
 
-std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns) {
+std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns,
+                                                          const QueryStop& stop) {
   const std::scoped_lock lock(mutex_);
   if (!sides_) return std::nullopt;
   if (part_ && std::ranges::includes(part_->columns, columns)) return part_;
@@ -179,7 +180,7 @@ std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint3
   spent_ += columns.size() + keys;
   part_.reset();
   const ObjectSpace rows = result_.make_temporary();
-  run(*sides_, spec_of(columns), rows);
+  run(*sides_, spec_of(columns), rows, stop);
   return part_ = Part{std::move(columns), snapshot_table(rows)};
 }
 
@@ -199,7 +200,8 @@ JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const 
   return spec;
 }
 
-void DeferredJoin::run(const Sides& sides, JoinSpec spec, const ObjectSpace& into) {
+void DeferredJoin::run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryStop& stop) {
+  sides.left.options.stop = sides.right.options.stop = stop;
   Job left = open_side(sides.left, spec.shape, false);
   const Job right = open_side(sides.right, spec.shape, true);
   allot_resources(left, sides.left.options);

@@ -29,7 +29,8 @@ class DeferredJoin final : public FrameReader {
   const ObjectSpace& result() const { return result_; }
 
   bool is_finished() const { return finished_; }
-  void finish();
+  /// A run obeys the `stop` of the reader that needs it, and leaves the next reader to try again.
+  void finish(const QueryStop& stop);
   /// If the join cannot be run, its readers get that error from then on.
   void let_go() override;
   /// Where `finish` will put the whole join, without later appends and drops. While that lives, no
@@ -43,7 +44,7 @@ class DeferredJoin final : public FrameReader {
   };
   /// Rows with at least these ascending columns, in any order. Empty if the whole run is done, or
   /// is the better choice.
-  std::optional<Part> part_with(std::vector<std::uint32_t> columns);
+  std::optional<Part> part_with(std::vector<std::uint32_t> columns, const QueryStop& stop);
   /// A new join of just these columns. Null if the whole run is done.
   std::shared_ptr<DeferredJoin> select(const std::vector<std::uint32_t>& columns);
 
@@ -56,7 +57,7 @@ class DeferredJoin final : public FrameReader {
   /// Has each frame that the join reads finish it before being removed.
   static std::shared_ptr<DeferredJoin> announced(std::shared_ptr<DeferredJoin> join);
   JoinSpec spec_of(const std::vector<std::uint32_t>& columns) const;
-  static void run(const Sides& sides, JoinSpec spec, const ObjectSpace& into);
+  static void run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryStop& stop);
 
   const JoinSpec spec_;
   const ObjectSpace result_;

@@ -116,7 +116,7 @@ class Cut {
       kept.emplace_back(stored);
       return 0;
     }
-    agents::Columns columns = agents::empty_columns(header_.types);
+    agents::Columns columns = agents::empty_columns(header_.types());
     group.append_to(columns);
     const std::vector<const Column*> rows = agents::borrow(columns);
     const std::size_t gone = std::min<std::uint64_t>(row_ - group.first_row(), group.rows());

@@ -30,6 +30,14 @@ Expr node(Op op, std::vector<Expr> operands) {
   return Expr(std::make_shared<ExprNode>(ExprNode{op, {}, std::move(operands), depth}));
 }
 
+Expr relabelled(const Expr& stored, LogicalType type) {
+  auto cast = std::make_shared<ExprNode>(unwrap(node(Op::kToInt, {stored})));
+  cast->becomes = type;
+  return Expr(std::move(cast));
+}
+
+constexpr LogicalType kMicroseconds = LogicalType::duration(6);
+
 /// The column that an `==` or an `is_in` compares with constants, if that is all that it does.
 const Cell* listed_column(const ExprNode& test) {
   const bool lists = test.op == Op::kIsIn ||
@@ -73,6 +81,7 @@ Expr Expr::is_in(std::vector<Cell> values) const {
 Expr Expr::fill_null(const Expr& other) const { return node(Op::kFillNull, {*this, other}); }
 Expr Expr::to_int() const { return node(Op::kToInt, {*this}); }
 Expr Expr::to_float() const { return node(Op::kToFloat, {*this}); }
+Expr Expr::to_binary() const { return relabelled(*this, LogicalType::binary()); }
 Expr Expr::wrapping() const {
   auto copy = std::make_shared<ExprNode>(unwrap(*this));
   copy->wraps = true;
@@ -102,7 +111,8 @@ Expr Expr::add_seconds(const Expr& seconds) const {
   constexpr std::int64_t kSecond = 1'000'000;
   const Expr whole = seconds.floor();
   const Expr rest = ((seconds - whole) * kSecond + 0.5).to_int();
-  return (node(Op::kMicroseconds, {*this}) + whole.to_int() * kSecond + rest).to_timestamp();
+  return *this + relabelled(whole.to_int() * kSecond, kMicroseconds) +
+         relabelled(rest, kMicroseconds);
 }
 Expr Expr::to_timestamp() const { return node(Op::kToTimestamp, {*this}); }
 Expr Expr::length() const { return node(Op::kLength, {*this}); }
@@ -123,10 +133,10 @@ Aggregate Expr::quantile(double fraction) const {
 Aggregate Expr::median() const { return quantile(0.5); }
 
 Expr operator+(const Expr& time, detail::TimeSpan span) {
-  return (node(Op::kMicroseconds, {time}) + span.microseconds).to_timestamp();
+  return time + Quantity{span.microseconds, kMicroseconds};
 }
 Expr operator-(const Expr& time, detail::TimeSpan span) {
-  return (node(Op::kMicroseconds, {time}) - span.microseconds).to_timestamp();
+  return time - Quantity{span.microseconds, kMicroseconds};
 }
 Expr operator+(const Expr& a, const Expr& b) { return node(Op::kAdd, {a, b}); }
 Expr operator-(const Expr& a, const Expr& b) { return node(Op::kSubtract, {a, b}); }

@@ -18,6 +18,8 @@ struct ExprNode {
   bool wraps = false;
   /// Of `is_in`.
   std::vector<Cell> list;
+  /// Unless this is plain, the node is just its one operand, with this logical type.
+  LogicalType becomes{};
 };
 
 }  // namespace farheap::frame

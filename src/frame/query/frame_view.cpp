@@ -41,6 +41,14 @@ void reserve_like(Columns& columns, const Columns& sample, std::uint64_t rows,
 
 }  // namespace
 
+void QueryStop::check() const {
+  using Clock = std::chrono::steady_clock;
+  if (token.stop_requested()) throw Cancelled("the query was cancelled, and has changed nothing");
+  if (deadline != Clock::time_point::max() && Clock::now() >= deadline) {
+    throw DeadlinePassed("the query's deadline has passed, and it has changed nothing");
+  }
+}
+
 ObjectSpace frame::collect(const Job& job) {
   return make_result(job, job.schema, [&](Appender& out) { out.add(job); });
 }
@@ -67,13 +75,14 @@ FrameView FrameView::filter(const Expr& condition) const {
 
 FrameView FrameView::with_column(const std::string& name, const Expr& value) const {
   return derive(*view_, [&](Schema& schema, agents::Plan& plan) {
-    const agents::Register reg = frame::Binder(schema, plan).bind(value);
+    frame::Binder binder(schema, plan);
+    const frame::Value bound = binder.bind_value(value);
     const auto column =
         static_cast<std::size_t>(std::ranges::find(schema, name, &Field::name) - schema.begin());
     schema.resize(std::max(schema.size(), column + 1));
     plan.outputs.resize(schema.size());
-    schema[column] = {name, plan.program[reg].type};
-    plan.outputs[column] = reg;
+    schema[column] = binder.field_of(bound, name);
+    plan.outputs[column] = bound.reg;
   });
 }
 
@@ -105,7 +114,7 @@ FrameView FrameView::with_options(const QueryOptions& options) const {
 }
 
 Cell FrameView::aggregate(const Aggregate& aggregate) const {
-  return frame::aggregate(*view_, {{"the aggregate", aggregate}}).columns[0].at(0);
+  return frame::aggregate(*view_, {{"the aggregate", aggregate}}).row(0).front();
 }
 
 Batch FrameView::aggregate(const std::vector<NamedAggregate>& aggregates) const {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 
+#include "agents/logical_types.hpp"
 #include "agents/reducer.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
@@ -33,10 +34,12 @@ class Grouping {
       : keys_(keys.size()) {
     Binder binder(job.schema, job.plan);
     for (const std::string& key : keys) {
-      schema_.push_back({key, binder.type_of(outputs_.emplace_back(binder.bind(col(key))))});
+      const Value value = binder.bind_value(col(key));
+      outputs_.push_back(value.reg);
+      schema_.push_back(binder.field_of(value, key));
     }
     for (const NamedAggregate& named : aggregates) {
-      schema_.push_back({named.name, add_folds(binder, named)});
+      schema_.push_back(add_folds(binder, named));
       kinds_.push_back(named.aggregate.kind);
     }
     check_schema(schema_);
@@ -103,10 +106,10 @@ class Grouping {
   }
 
  private:
-  ColumnType add_folds(Binder& binder, const NamedAggregate& named) {
+  Field add_folds(Binder& binder, const NamedAggregate& named) {
     const Expr& input = named.aggregate.input;
-    const ColumnType type = binder.type_of(binder.bind(input));
-    const ColumnType result = aggregate_type(named, type);
+    const Field field = binder.field_of(binder.bind_value(input));
+    Field result = aggregate_field(named, field);
     const auto add = [&](Fold fold, const Expr& value) {
       folds_.push_back(fold);
       outputs_.push_back(binder.bind(value));
@@ -114,7 +117,8 @@ class Grouping {
     const Kind kind = named.aggregate.kind;
     if (kind == Kind::kMin) add(Fold::kMin, input);
     if (kind == Kind::kMax) add(Fold::kMax, input);
-    if (kind == Kind::kSum) add(Fold::kSum, type == ColumnType::kBool ? input.to_int() : input);
+    if (kind == Kind::kSum)
+      add(Fold::kSum, field.type == ColumnType::kBool ? input.to_int() : input);
     if (kind == Kind::kMean) add(Fold::kSum, input.to_float());
     if (kind == Kind::kMean || kind == Kind::kCount) add(Fold::kCount, input);
     return result;
@@ -142,29 +146,31 @@ class Grouping {
 
 }  // namespace
 
-ColumnType aggregate_type(const NamedAggregate& named, ColumnType input) {
+Field aggregate_field(const NamedAggregate& named, const Field& input) {
   const Kind kind = named.aggregate.kind;
-  if (kind == Kind::kCount || kind == Kind::kCountDistinct) return ColumnType::kInt64;
-  if (kind == Kind::kMin || kind == Kind::kMax) return input;
+  const auto like_input = [&] { return Field{named.name, input.type, input.logical}; };
+  if (kind == Kind::kCount || kind == Kind::kCountDistinct) return {named.name, ColumnType::kInt64};
+  if (kind == Kind::kMin || kind == Kind::kMax) return like_input();
+  const bool is_time = agents::unit_of(input).kind == LogicalType::Kind::kTime;
   if (kind == Kind::kQuantile) {
     const double fraction = named.aggregate.fraction;
     if (std::isnan(fraction) || fraction < 0 || fraction > 1) {
       throw InvalidArgument(
           fmt::format("a quantile lies between 0 and 1, and {} does not", fraction));
     }
-    if (input == ColumnType::kString || input == ColumnType::kBool) {
+    if (input.type == ColumnType::kString || input.type == ColumnType::kBool) {
       throw InvalidArgument(
           fmt::format("{:?} is a quantile of a column of type {}; it needs numbers or timestamps",
                       named.name, type_name(input)));
     }
-    return input == ColumnType::kTimestamp ? input : ColumnType::kFloat64;
+    return is_time ? like_input() : Field{named.name, ColumnType::kFloat64};
   }
-  if (input == ColumnType::kString || input == ColumnType::kTimestamp) {
+  if (input.type == ColumnType::kString || is_time) {
     throw InvalidArgument(fmt::format("{:?} adds up a column of type {}; it needs numbers",
                                       named.name, type_name(input)));
   }
-  return kind == Kind::kSum && input != ColumnType::kFloat64 ? ColumnType::kInt64
-                                                             : ColumnType::kFloat64;
+  if (kind != Kind::kSum) return {named.name, ColumnType::kFloat64};
+  return input.type == ColumnType::kBool ? Field{named.name, ColumnType::kInt64} : like_input();
 }
 
 Batch aggregate(const View& view, const std::vector<NamedAggregate>& aggregates) {

@@ -23,6 +23,7 @@ constexpr std::size_t kRuntimeCopies = 3;
 constexpr std::size_t kMostLongRowThreads = 4;
 
 Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
+  options.stop.check();
   auto memory = std::make_shared<WorkingMemory>(space, options.memory_bytes);
   const std::size_t memory_bytes = memory->limit_bytes();
   const std::size_t threads = options.threads != 0
@@ -31,8 +32,11 @@ Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
   // Another thread would wait for what the caller is writing.
   const unsigned most_threads = runtime::Caller::current().write_pins() != 0 ? 1 : kMaxThreads;
   return {options.placement,
-          static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, most_threads)), memory_bytes,
-          std::move(memory)};
+          static_cast<unsigned>(std::clamp<std::size_t>(threads, 1, most_threads)),
+          memory_bytes,
+          std::move(memory),
+          0,
+          options.stop};
 }
 
 Job job_on(const View& view, Source source) {
@@ -232,7 +236,7 @@ void allot_resources(Job& job, const QueryOptions& options) {
 }
 
 Job View::start() const {
-  if (join) join->finish();
+  if (join) join->finish(options.stop);
   Job job = job_on(*this, snapshot());
   allot_resources(job, options);
   return job;
@@ -252,9 +256,9 @@ Job View::open_unordered(FunctionRef<void(Job&)> shape) const {
   const bool numbers_rows =
       std::ranges::count(plan.program, agents::Op::kRowNumber, &agents::Instruction::op) > 0;
   std::optional<DeferredJoin::Part> part =
-      numbers_rows ? std::nullopt : join->part_with(plan.loaded_columns());
+      numbers_rows ? std::nullopt : join->part_with(plan.loaded_columns(), options.stop);
   if (!part) {
-    join->finish();
+    join->finish(options.stop);
     job.source = snapshot();
     return job;
   }

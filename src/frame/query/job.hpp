@@ -24,12 +24,15 @@ struct Resources {
   std::shared_ptr<WorkingMemory> memory;
   /// What to allow for one of the query's rows, if they are longer than a chunk, and else zero.
   std::size_t long_row_bytes = 0;
+  QueryStop stop{};
 
   std::size_t thread_bytes() const { return memory_bytes / threads; }
   /// What is left of that beside the copies of the row that is passing through.
   std::size_t spare_thread_bytes() const;
   /// One thread's share, for work that runs beside other work.
-  Resources one_thread() const { return {placement, 1, thread_bytes(), memory, long_row_bytes}; }
+  Resources one_thread() const {
+    return {placement, 1, thread_bytes(), memory, long_row_bytes, stop};
+  }
 };
 
 struct Job {

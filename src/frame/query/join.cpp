@@ -214,7 +214,7 @@ JoinSpec specify_join(const Schema& left, const Schema& right, const std::vector
     if (mine != theirs) {
       throw InvalidArgument(
           fmt::format("the key {:?} has type {} on the left and {} on the right; convert one", key,
-                      type_name(mine.type), type_name(theirs.type)));
+                      type_name(mine), type_name(theirs)));
     }
   }
   Schema schema = left;

@@ -18,8 +18,8 @@ Batch gather(const Job& job, std::span<const std::uint64_t> rows,
 /// Adds the row number as the job's last column, and returns the order with it as the last key.
 std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& keys);
 
-/// Throws `InvalidArgument` if it does not apply to such values.
-ColumnType aggregate_type(const NamedAggregate& named, ColumnType input);
+/// The column that it gives. Throws `InvalidArgument` if it does not apply to such values.
+Field aggregate_field(const NamedAggregate& named, const Field& input);
 
 /// As the call of `DataFrame`.
 void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOptions& options);

@@ -194,6 +194,7 @@ Pushdown::Outcome Pushdown::call(agents::Plan plan, std::span<const std::uint64_
   };
   const auto replied = [&](std::string_view bytes) {
     job_.source.check_intact();
+    job_.resources.stop.check();
     agents::Partial partial = decode_partial(bytes);
     ++outcome.requests;
     outcome.objects_read += partial.objects_read;
@@ -262,6 +263,7 @@ void Pushdown::run_on_map(VisitPiece on_piece) const {
   if (!read) read = std::make_shared<runtime::WholeRead>(unwrap(job_.source.space));
   if (!is_worthwhile()) return run_locally([&](VisitObject feed) { read->scan(feed); }, on_piece);
   const auto replied = [&](std::string_view bytes) {
+    job_.resources.stop.check();
     agents::Partial partial = decode_partial(bytes);
     for (agents::Piece& piece : partial.pieces) on_piece(piece);
     if (partial.declined.empty()) return;
@@ -282,6 +284,7 @@ void Pushdown::run_locally(FunctionRef<void(VisitObject)> feed_all, VisitPiece o
     for (agents::Piece& piece : decode_partial(agent->finish()).pieces) on_piece(piece);
   };
   feed_all([&](std::string_view key, std::string_view value) {
+    job_.resources.stop.check();
     agent->feed(key, value);
     if (agent->result_bytes() < agents::kPageResultBytes) return;
     finish();

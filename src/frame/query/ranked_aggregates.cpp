@@ -95,9 +95,8 @@ class QuantileReader {
     const long double share = rank - static_cast<double>(below_);
     const long double between =
         share == 0 || low_ == high_ ? low_ : low_ * (1 - share) + high_ * share;
-    out.type == ColumnType::kTimestamp
-        ? out.push_int(std::llround(std::clamp(between, low_, high_)))
-        : out.push_float(static_cast<double>(between));
+    out.type != ColumnType::kFloat64 ? out.push_int(std::llround(std::clamp(between, low_, high_)))
+                                     : out.push_float(static_cast<double>(between));
   }
   long double value_at(std::int64_t rank) {
     while (passed_ <= rank) {
@@ -160,10 +159,11 @@ class RankedGrouping {
     Schema selected;
     std::vector<agents::Register> outputs;
     const auto select = [&](const Expr& value) {
-      const agents::Register reg = binder.bind(value);
-      Field field{std::to_string(reg), binder.type_of(reg)};
-      if (std::ranges::count(outputs, reg) == 0) {
-        outputs.push_back(reg);
+      const Value bound = binder.bind_value(value);
+      Field field = binder.field_of(bound);
+      field.name = fmt::format("{} {}", bound.reg, type_name(field));
+      if (std::ranges::count(selected, field) == 0) {
+        outputs.push_back(bound.reg);
         selected.push_back(field);
       }
       return field;
@@ -172,14 +172,17 @@ class RankedGrouping {
       const Field field = select(col(key));
       const auto place = std::ranges::find(keys_, field.name);
       folded_columns_[schema_.size()] = static_cast<std::size_t>(place - keys_.begin());
-      schema_.push_back({key, field.type});
+      schema_.push_back({key, field.type, field.logical});
       if (place == keys_.end()) keys_.push_back(field.name);
     }
     std::vector<std::string> inputs;
     for (const NamedAggregate& named : aggregates) {
-      const Field field = select(named.aggregate.input);
-      schema_.push_back({named.name, aggregate_type(named, field.type)});
-      inputs.push_back(field.name);
+      const Expr& input = named.aggregate.input;
+      const Field field = binder.field_of(binder.bind_value(input));
+      const Field& result = schema_.emplace_back(aggregate_field(named, field));
+      const bool is_of_counts =
+          field.logical != LogicalType{} && result.type == ColumnType::kFloat64;
+      inputs.push_back(select(is_of_counts ? input.to_float() : input).name);
     }
     check_schema(schema_);
     job.plan.outputs = std::move(outputs);
@@ -239,7 +242,8 @@ class RankedGrouping {
 
   QueryOptions options_;
   Schema schema_;
-  /// Its columns are named by their registers, so that no name of the program's can clash.
+  /// Its columns are named by their registers and types, so that no name of the program's can
+  /// clash.
   FrameView rows_;
   std::vector<std::string> keys_;
   std::vector<NamedAggregate> folds_;

@@ -30,6 +30,7 @@ class ThreadReducer {
         spill_(spill) {}
 
   void add_object(std::string_view key, std::string_view value) {
+    resources_.stop.check();
     if (!evaluator_.reader().feed(key, value)) return;
     evaluator_.for_each_slice([this] {
       reducer_->add(evaluator_);

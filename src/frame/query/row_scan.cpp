@@ -69,6 +69,7 @@ class BatchMaker {
   }
   void add_group(std::string_view group) { agents::RowGroup(group).append_to(rows_); }
   void add_object(std::string_view key, std::string_view value) {
+    job_.resources.stop.check();
     if (plain_) return add_group(value);
     if (!evaluator_.reader().feed(key, value)) return;
     evaluator_.for_each_slice([this] { agents::append_all(rows_, evaluator_.outputs()); });
@@ -190,6 +191,7 @@ class RowScan {
   void run_by_slices() {
     agents::Evaluator evaluator(job_.plan);
     for (std::uint64_t part = 0; part < job_.parts(); ++part) {
+      job_.resources.stop.check();
       // The caller's code runs meanwhile, so nothing stays pinned.
       std::optional<std::pair<std::string, std::string>> object;
       job_.source.read(job_.list_parts(part, part + 1),

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agents/logical_types.hpp"
 #include "agents/row_group.hpp"
 #include "farheap/codec.hpp"
 #include "frame/query/frame_state.hpp"
@@ -15,6 +16,23 @@ namespace {
 
 [[noreturn]] void throw_not_a_frame() {
   throw TypeMismatch("the container does not hold a dataframe of this version");
+}
+
+/// Libraries before 0.7 refuse a code above the plain types', so none takes a count for a value.
+constexpr int kCodesOfAKind = 32;
+
+std::uint8_t code_of(const Field& field) {
+  const auto [kind, scale] = field.logical;
+  if (kind == LogicalType::Kind::kPlain) return static_cast<std::uint8_t>(field.type);
+  return static_cast<std::uint8_t>(static_cast<int>(kind) * kCodesOfAKind + scale);
+}
+
+Field field_with_code(std::string name, std::uint8_t code) {
+  if (code < kCodesOfAKind) return {std::move(name), static_cast<ColumnType>(code)};
+  const LogicalType logical{static_cast<LogicalType::Kind>(code / kCodesOfAKind),
+                            static_cast<std::uint8_t>(code % kCodesOfAKind)};
+  return {std::move(name), agents::is_counted(logical) ? ColumnType::kInt64 : ColumnType::kString,
+          logical};
 }
 
 /// Finds the parts that hold rows, reading each index page once if the rows ascend.
@@ -100,13 +118,25 @@ class RowLocator {
 Schema Header::schema() const {
   Schema schema;
   schema.reserve(names.size());
-  for (std::size_t i = 0; i < names.size(); ++i) schema.push_back({names[i], types[i]});
+  for (std::size_t i = 0; i < names.size(); ++i)
+    schema.push_back(field_with_code(names[i], type_codes[i]));
   return schema;
+}
+
+void Header::set_schema(const Schema& schema) {
+  for (const Field& field : schema) {
+    names.push_back(field.name);
+    type_codes.push_back(code_of(field));
+  }
 }
 
 Header parse_header(protocol::WireReader& input) {
   Header header;
-  if (!input.get(header) || header.names.size() != header.types.size()) throw_not_a_frame();
+  const auto is_known = [](auto code) { return agents::has_valid_type(field_with_code("", code)); };
+  if (!input.get(header) || header.names.size() != header.type_codes.size() ||
+      !std::ranges::all_of(header.type_codes, is_known)) {
+    throw_not_a_frame();
+  }
   return header;
 }
 
@@ -197,6 +227,9 @@ void check_schema(const Schema& schema) {
   }
   absl::flat_hash_set<std::string_view> names;
   for (const Field& field : schema) {
+    if (!agents::has_valid_type(field)) {
+      throw InvalidArgument(fmt::format("the column {:?} has no valid type", field.name));
+    }
     if (!names.insert(field.name).second) {
       throw InvalidArgument(fmt::format("two columns are named {:?}; rename one", field.name));
     }
@@ -206,7 +239,7 @@ void check_schema(const Schema& schema) {
 std::string describe(const Schema& schema) {
   std::string text;
   for (const Field& field : schema) {
-    text += fmt::format("{}{:?} {}", text.empty() ? "" : ", ", field.name, type_name(field.type));
+    text += fmt::format("{}{:?} {}", text.empty() ? "" : ", ", field.name, type_name(field));
   }
   return "(" + text + ")";
 }

@@ -30,11 +30,13 @@ struct Header {
   std::uint64_t tail_rows = 0;
   std::uint64_t tail_decoded_bytes = 0;
   std::vector<std::string> names;
-  agents::Types types;
-  FARHEAP_FIELDS(stored, tail_rows, tail_decoded_bytes, names, types)
+  std::vector<std::uint8_t> type_codes;
+  FARHEAP_FIELDS(stored, tail_rows, tail_decoded_bytes, names, type_codes)
   Dropped dropped;
 
   Schema schema() const;
+  void set_schema(const Schema& schema);
+  agents::Types types() const { return agents::types_of(schema()); }
 };
 
 /// Leaves the tail in `input`.
@@ -53,7 +55,8 @@ std::vector<std::uint64_t> read_index_page(const ObjectSpace& space, std::uint64
 /// The parts of a frame or a vector that hold these ascending rows, each once.
 std::vector<std::uint64_t> parts_holding(const Source& source, std::span<const std::uint64_t> rows);
 
-/// Throws `InvalidArgument` unless there are columns, not too many, and with distinct names.
+/// Throws `InvalidArgument` unless there are columns, not too many, and with distinct names
+/// and valid types.
 void check_schema(const Schema& schema);
 std::string describe(const Schema& schema);
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "agents/evaluator.hpp"
+#include "agents/logical_types.hpp"
 #include "agents/row_order.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
@@ -78,6 +79,7 @@ class KeySample {
     rows_a_value_ = step * static_cast<double>(job.parts()) /
                     static_cast<double>(std::max<std::uint64_t>(count, 1));
 
+    logical_ = narrow.schema[0].logical;
     Column values{.type = narrow.schema[0].type};
     agents::Evaluator evaluator(narrow.plan);
     std::uint32_t row = 0;  // The next to take, from the start of the slice.
@@ -113,11 +115,13 @@ class KeySample {
         return key_.descending ? col(key_.column) >= value : col(key_.column) <= value;
       }
     };
-    return std::visit(to_condition, sorted_.at(static_cast<std::size_t>(place)));
+    return std::visit(to_condition,
+                      agents::as_logical(sorted_.at(static_cast<std::size_t>(place)), logical_));
   }
 
  private:
   const SortKey& key_;
+  LogicalType logical_;
   Column sorted_;
   double rows_a_value_ = 1;
 };
