@@ -4,6 +4,7 @@ project(farheap VERSION 0.7.0 LANGUAGES C CXX
 
 option(FARHEAP_BUILD_APPS "Build the servers and tools" ${PROJECT_IS_TOP_LEVEL})
 option(FARHEAP_BUILD_TESTS "Build the tests and examples" ${PROJECT_IS_TOP_LEVEL})
+option(FARHEAP_BUILD_PYTHON "Build the Python extension, as `pip install` does" OFF)
 option(FARHEAP_BUILD_FUZZERS "Build the fuzzers, which need Clang" OFF)
 option(FARHEAP_INSTALL "Add the install rules" ${PROJECT_IS_TOP_LEVEL})
 option(FARHEAP_USE_IPSEC_MB "Take AES-GCM from Intel's ipsec-mb, where it is installed" ON)
@@ -65,6 +66,9 @@ include(cmake/ipsec-mb.cmake)
 
 if(FARHEAP_BUILD_APPS)
   farheap_add_folders(src/server src/coordinator src/cluster src/inspect apps/*)
+endif()
+if(FARHEAP_BUILD_PYTHON)
+  add_subdirectory(python)
 endif()
 if(FARHEAP_BUILD_TESTS)
   enable_testing()

@@ -1,0 +1,106 @@
+"""Heaps and their roots."""
+
+import multiprocessing.util
+import os
+import sys
+from collections.abc import Callable
+from typing import TypeVar
+
+from . import _core
+from ._errors import Error
+from ._frames import Frame
+from ._tables import Cache, Map
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+
+def open(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "", create: bool = True,
+         budget_bytes: int = 0, timeout: float = 30, flush_interval: float = 0,
+         wait_for_owner: float | None = None, ask_for_handover: bool = False,
+         take_over: bool = False) -> "Heap":
+    """Opens or makes a heap, which one process owns at a time. Times are in seconds.
+
+    `pool`, `key_file` and the budget default to FARHEAP_POOL, FARHEAP_KEY_FILE and FARHEAP_BUDGET.
+    The other options are those of `HeapOptions` in farheap/heap.hpp.
+    """
+    heap = _core.Heap(name, pool, os.fspath(key_file), create, budget_bytes, timeout,
+                      flush_interval, wait_for_owner, ask_for_handover, take_over)
+    if multiprocessing.parent_process() is not None:
+        multiprocessing.util.Finalize(None, _close_in_worker, (name, heap.closer()), exitpriority=0)
+    return Heap(name, heap)
+
+
+def _close_in_worker(name: str, close: Callable[[], None]) -> None:
+    """A forked worker ends in `os._exit`, which runs neither destructors nor exit handlers."""
+    try:
+        close()
+    except Error as error:
+        print(f"farheap: writes to heap {name!r} may be lost: {error}", file=sys.stderr, flush=True)
+        os._exit(os.EX_IOERR)
+
+
+def _type_name(given: type | str) -> str:
+    return given if isinstance(given, str) else given.__name__
+
+
+class Heap:
+    """Closes at the end of a `with` block, with its last frame, map or cache, or at the exit."""
+
+    def __init__(self, name: str, heap: _core.Heap) -> None:
+        self.name = name
+        self._heap = heap
+
+    def roots(self) -> list[str]:
+        """The names of its frames, maps, caches and other containers."""
+        return sorted(self._heap.root_names())
+
+    def frame(self, name: str) -> Frame:
+        """The named frame. A new one takes its columns from its first append."""
+        return Frame(_core.Frame(self._heap, name))
+
+    def temporary_frame(self) -> Frame:
+        """An unnamed frame, which is freed with its last handle."""
+        return Frame(_core.Frame(self._heap, None))
+
+    def map(self, name: str, key: type[K] | str, value: type[V] | str) -> Map[K, V]:
+        """The named map, which is a `HashMap` to C++.
+
+        `str` and `bytes` are `std::string`, `int` is `int64_t`, and `float` is `double`. There are
+        also `bool`, "uint64", "int32" and "uint32".
+        """
+        return Map(_core.Map(self._heap, name, _type_name(key), _type_name(value)))
+
+    def cache(self, name: str, key: type[K] | str, value: type[V] | str, capacity_bytes: int,
+              ttl: float | None = None) -> Cache[K, V]:
+        """The named cache, of the same types. `ttl` is how many seconds an entry lasts."""
+        return Cache(
+            _core.Cache(self._heap, name, _type_name(key), _type_name(value), capacity_bytes, ttl))
+
+    def remove_root(self, name: str) -> None:
+        self._heap.remove_root(name)
+
+    def flush(self) -> None:
+        """Returns when every earlier write is on two servers, and so survives a crash."""
+        self._heap.flush()
+
+    def close(self) -> None:
+        """Flushes, and gives the heap up."""
+        self._heap.close()
+
+    def destroy(self) -> None:
+        """Closes the heap, and frees everything in it."""
+        self._heap.destroy()
+
+    def stats(self) -> dict[str, int]:
+        """Counts of accesses, misses and bytes since the heap was opened."""
+        return self._heap.stats()
+
+    def __enter__(self) -> "Heap":
+        return self
+
+    def __exit__(self, *_error: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<farheap.Heap {self.name!r}>"

@@ -1,0 +1,31 @@
+// Arrow's structures as Python's capsules. Every call here needs the GIL.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "bindings.hpp"
+#include "farheap/arrow.hpp"
+#include "frame/arrow/arrow_owner.hpp"
+
+namespace farheap::python {
+
+template <class Structure>
+using SharedArrow = std::shared_ptr<frame::ArrowOwner<Structure>>;
+
+/// A `pyarrow.RecordBatch`, and the rows of anything with `__arrow_c_array__`.
+py::object to_record_batch(Batch batch);
+Batch from_record_batch(const py::handle& batch);
+
+/// Takes the stream of anything with `__arrow_c_stream__`.
+SharedArrow<ArrowArrayStream> take_stream(const py::handle& rows);
+/// A stream whose reader waits without the GIL, and until Ctrl-C, which requests `stop`.
+py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, std::stop_source stop, OpenHeap heap);
+
+/// In order, and with keys that repeat, which pyarrow's own calls leave out.
+std::vector<std::pair<std::string, std::string>> metadata_of(const py::handle& schema);
+
+}  // namespace farheap::python

@@ -1,0 +1,166 @@
+// Views and frames. Each query gets a stop token and a deadline of its own, which its result does
+// not inherit.
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "bindings.hpp"
+#include "capsules.hpp"
+#include "farheap/dataframe.hpp"
+#include "waiting.hpp"
+
+namespace farheap::python {
+namespace {
+
+using Names = std::vector<std::string>;
+using Aggregates = std::vector<std::pair<std::string, Aggregate>>;
+
+struct Rows {
+  OpenHeap heap;
+  FrameView view;
+  QueryOptions options{};
+  std::optional<Milliseconds> timeout{};
+
+  Rows with(FrameView other) const { return {heap, std::move(other), options, timeout}; }
+  QueryOptions options_until(const std::stop_token& stop) const {
+    QueryOptions now = options;
+    now.stop.token = stop;
+    if (timeout) now.stop.deadline = std::chrono::steady_clock::now() + *timeout;
+    return now;
+  }
+  template <class Query>
+  auto run(Query query, const std::stop_source& source = {}) const {
+    return long_call(
+        [rows = *this, query = std::move(query)](const std::stop_token& stop) {
+          return query(rows.view.with_options(rows.options_until(stop)));
+        },
+        source);
+  }
+};
+
+struct Frame {
+  OpenHeap heap;
+  std::shared_ptr<DataFrame> frame;
+};
+
+/// A method that only describes work. It may read the frame's header.
+template <class... Arguments>
+auto describing(FrameView (FrameView::*method)(Arguments...) const) {
+  return [method](const Rows& rows, Arguments... arguments) {
+    return rows.with(short_call([&] { return (rows.view.*method)(arguments...); }));
+  };
+}
+
+/// A method that gives a temporary frame.
+template <class... Arguments>
+auto querying(DataFrame (FrameView::*method)(Arguments...) const) {
+  return [method](const Rows& rows, Arguments... arguments) {
+    return rows.with(
+        rows.run([=](const FrameView& view) -> FrameView { return (view.*method)(arguments...); }));
+  };
+}
+
+std::vector<NamedAggregate> named(const Aggregates& aggregates) {
+  std::vector<NamedAggregate> list;
+  for (const auto& [name, aggregate] : aggregates) list.push_back({name, aggregate});
+  return list;
+}
+
+Rows with_options(Rows rows, std::optional<Placement> placement, std::optional<unsigned> threads,
+                  std::optional<std::size_t> memory_bytes, std::optional<Seconds> timeout) {
+  rows.options.placement = placement.value_or(rows.options.placement);
+  rows.options.threads = threads.value_or(rows.options.threads);
+  rows.options.memory_bytes = memory_bytes.value_or(rows.options.memory_bytes);
+  if (timeout) rows.timeout = milliseconds_of(*timeout);
+  return rows.with(rows.view.with_options(rows.options));
+}
+
+py::capsule stream_of(const Rows& rows) {
+  const std::stop_source stop;
+  const auto start = [](const FrameView& view) {
+    auto stream = std::make_shared<frame::ArrowOwner<ArrowArrayStream>>();
+    export_arrow(view, stream->get());
+    return stream;
+  };
+  return give_stream(rows.run(start, stop), stop, rows.heap);
+}
+
+Frame open_frame(const OpenHeap& open, const std::optional<std::string>& name) {
+  return long_call([=](const auto& /*stop*/) {
+    return Frame{open, std::make_shared<DataFrame>(name ? open.heap->root<DataFrame>(*name)
+                                                        : open.heap->temporary<DataFrame>())};
+  });
+}
+
+void bind_rows(py::module_& module) {
+  py::enum_<Placement>(module, "Placement")
+      .value("auto", Placement::kAuto)
+      .value("local", Placement::kLocal)
+      .value("servers", Placement::kServers);
+  py::class_<Rows>(module, "Rows")
+      .def("filter", describing(&FrameView::filter))
+      .def("with_column", describing(&FrameView::with_column))
+      .def("select", describing(&FrameView::select))
+      .def("rename", describing(&FrameView::rename))
+      .def("with_options", &with_options)
+      .def("collect", querying(&FrameView::collect))
+      .def("distinct", querying(&FrameView::distinct))
+      .def("sort", querying(&FrameView::sort))
+      .def("top_k", querying(&FrameView::top_k))
+      .def("group_by",
+           [](const Rows& rows, const Names& keys, const Aggregates& aggregates) {
+             return querying(&FrameView::group_by)(rows, keys, named(aggregates));
+           })
+      .def("join",
+           [](const Rows& left, const Rows& right, const Names& keys, bool keeps_left) {
+             return querying(&FrameView::join)(left, right.view, keys,
+                                               keeps_left ? JoinKind::kLeft : JoinKind::kInner);
+           })
+      .def("size", [](const Rows& rows) { return rows.run(std::mem_fn(&FrameView::size)); })
+      .def("no_rows",
+           [](const Rows& rows) {
+             return to_record_batch(Batch(short_call([&] { return rows.view.schema(); })));
+           })
+      .def("head",
+           [](const Rows& rows, std::uint64_t count) {
+             return to_record_batch(
+                 rows.run([=](const FrameView& view) { return view.head(count); }));
+           })
+      .def("aggregate",
+           [](const Rows& rows, const Aggregates& aggregates) {
+             return to_record_batch(rows.run([list = named(aggregates)](const FrameView& view) {
+               return view.aggregate(list);
+             }));
+           })
+      .def("stream", &stream_of);
+}
+
+}  // namespace
+
+void bind_frames(py::module_& module) {
+  bind_rows(module);
+  py::class_<Frame>(module, "Frame")
+      .def(py::init(&open_frame))
+      .def("rows", [](const Frame& open) { return Rows{open.heap, FrameView(*open.frame)}; })
+      .def("append_rows",
+           [](const Frame& open, const Rows& rows) {
+             rows.run([open](const FrameView& view) { open.frame->append(view); });
+           })
+      .def("append_stream",
+           [](const Frame& open, const py::object& rows) {
+             long_call([open, stream = take_stream(rows)](const std::stop_token& stop) {
+               append_arrow(*open.frame, stream->get(), {.stop = {.token = stop}});
+             });
+           })
+      .def("drop_rows_before",
+           [](const Frame& open, std::uint64_t row) {
+             long_call([=](const auto& /*stop*/) { open.frame->drop_rows_before(row); });
+           })
+      .def("first_row",
+           [](const Frame& open) { return short_call([&] { return open.frame->first_row(); }); });
+  module.def("metadata_of", &metadata_of);
+}
+
+}  // namespace farheap::python

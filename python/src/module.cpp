@@ -1,0 +1,115 @@
+// The extension's entry point, its heaps and its errors.
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "bindings.hpp"
+#include "farheap/errors.hpp"
+#include "waiting.hpp"
+
+namespace farheap::python {
+namespace {
+
+/// A class comes before its base.
+const char* name_of(const Error& error) {
+#define FARHEAP_NAME_IF(Class) \
+  if (dynamic_cast<const Class*>(&error) != nullptr) return #Class
+  FARHEAP_NAME_IF(AccessDenied);
+  FARHEAP_NAME_IF(BudgetExceeded);
+  FARHEAP_NAME_IF(DataLost);
+  FARHEAP_NAME_IF(DeadlinePassed);
+  FARHEAP_NAME_IF(Unavailable);
+  FARHEAP_NAME_IF(Forked);
+  FARHEAP_NAME_IF(UsageError);
+  FARHEAP_NAME_IF(HandedOver);
+  FARHEAP_NAME_IF(Fenced);
+  FARHEAP_NAME_IF(HeapInUse);
+  FARHEAP_NAME_IF(InvalidArgument);
+  FARHEAP_NAME_IF(NotFound);
+  FARHEAP_NAME_IF(PartlyDone);
+  FARHEAP_NAME_IF(OutcomeUnknown);
+  FARHEAP_NAME_IF(PoolFull);
+  FARHEAP_NAME_IF(TypeMismatch);
+#undef FARHEAP_NAME_IF
+  return "Error";
+}
+
+void translate(std::exception_ptr thrown) {
+  try {
+    std::rethrow_exception(std::move(thrown));
+  } catch (const Error& error) {
+    const py::object type = py::module_::import("farheap._errors").attr(name_of(error));
+    const py::object raised = type(py::bytes(error.what()).attr("decode")("utf-8", "replace"));
+    if (const auto* partly = dynamic_cast<const PartlyDone*>(&error)) {
+      raised.attr("steps") = partly->steps();
+    }
+    PyErr_SetObject(type.ptr(), raised.ptr());
+  }
+}
+
+OpenHeap open_heap(std::string name, std::string pool, std::string key_file, bool create,
+                   std::size_t budget_bytes, Seconds timeout, Seconds flush_interval,
+                   std::optional<Seconds> wait_for_owner, bool ask_for_handover, bool take_over) {
+  HeapOptions options{.pool = std::move(pool),
+                      .key_file = std::move(key_file),
+                      .create = create,
+                      .take_over = take_over,
+                      .timeout = milliseconds_of(timeout),
+                      .ask_for_handover = ask_for_handover,
+                      .flush_interval = milliseconds_of(flush_interval)};
+  if (wait_for_owner) options.wait_for_owner = milliseconds_of(*wait_for_owner);
+  if (budget_bytes != 0) options.runtime = Runtime({.budget_bytes = budget_bytes});
+  return long_call([name = std::move(name), options](const auto& /*stop*/) {
+    const auto close = [](Heap* heap) { short_call([&] { std::default_delete<Heap>()(heap); }); };
+    return OpenHeap{{std::make_unique<Heap>(Heap::open(name, options)).release(), close}};
+  });
+}
+
+/// A method of `Heap` as a long call.
+template <class... Arguments>
+auto waiting(auto method) {
+  return [method](const OpenHeap& open, Arguments... arguments) {
+    return long_call([=](const auto& /*stop*/) { return (*open.heap.*method)(arguments...); });
+  };
+}
+
+/// Closes the heap if it is still open, and does not keep it open.
+py::cpp_function closer_of(const OpenHeap& open) {
+  return py::cpp_function([weak = std::weak_ptr(open.heap)] {
+    if (const auto heap = weak.lock()) waiting (&Heap::close)(OpenHeap{heap});
+  });
+}
+
+py::dict stats_of(const OpenHeap& open) {
+  const HeapStats stats = short_call([&] { return open.heap->stats(); });
+  py::dict counts;
+  counts["accesses"] = stats.total.accesses;
+  counts["misses"] = stats.total.misses;
+  counts["budget_bytes"] = stats.budget_bytes;
+  counts["committed_bytes"] = stats.committed_bytes;
+  counts["bytes_sent"] = stats.bytes_sent;
+  counts["bytes_received"] = stats.bytes_received;
+  counts["pool_bytes"] = stats.pool_bytes;
+  return counts;
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_core, module) {
+  module.attr("version") = FARHEAP_VERSION;
+  py::register_local_exception_translator(&translate);
+  py::class_<OpenHeap>(module, "Heap")
+      .def(py::init(&open_heap))
+      .def("flush", waiting(&Heap::flush))
+      .def("close", waiting(&Heap::close))
+      .def("closer", &closer_of)
+      .def("destroy", waiting(&Heap::destroy))
+      .def("root_names", waiting(&Heap::root_names))
+      .def("remove_root", waiting<std::string>(&Heap::remove_root))
+      .def("stats", &stats_of);
+  bind_expressions(module);
+  bind_frames(module);
+  bind_tables(module);
+}
+
+}  // namespace farheap::python

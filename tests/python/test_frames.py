@@ -1,0 +1,205 @@
+"""Rows in and out, and queries."""
+
+import datetime
+from collections.abc import Iterator
+from decimal import Decimal
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+from heap_case import HeapCase
+from random_frames import random_table
+
+import farheap
+from farheap import col
+
+
+class RoundTripTest(HeapCase):
+    def test_every_type_through_pyarrow(self) -> None:
+        for seed in range(12):
+            given, expected = random_table(seed)
+            self.heap.frame(str(seed)).append(given)
+            self.reopen()
+            frame = self.heap.frame(str(seed))
+            for back in (pa.table(frame), frame.to_arrow()):
+                back.validate(full=True)
+                self.assertEqual(back.schema, expected.schema)
+                for name in expected.column_names:
+                    self.assertTrue(back[name].equals(expected[name]), (seed, name))
+
+    def test_every_type_through_polars(self) -> None:
+        for seed in range(100, 112):
+            # Polars has neither 256 bits nor a duration in seconds.
+            given, expected = (table.drop_columns(["decimal256(50, 4)", "duration[s]"])
+                               for table in random_table(seed))
+            frame = self.heap.temporary_frame()
+            frame.append(pl.DataFrame(given))
+            for back in (pl.DataFrame(frame), frame.lazy().collect()):
+                self.assertEqual(back.schema, pl.DataFrame(expected).schema)
+                self.assertTrue(back.equals(pl.DataFrame(expected)), seed)
+
+    def test_pandas_and_duckdb_results_go_in(self) -> None:
+        rows = pd.DataFrame({"n": [1, 2], "at": pd.to_datetime([1, 2], unit="ns"), "s": ["a", "b"]})
+        frame = self.heap.frame("rows")
+        frame.append(rows)
+        pd.testing.assert_frame_equal(frame.to_pandas(), rows)
+        totals = self.heap.frame("totals")
+        totals.append(duckdb.sql("select sum(n) as total from frame"))
+        self.assertEqual(totals.to_arrow().to_pylist(), [{"total": Decimal(3)}])
+
+    def test_other_types_are_refused_by_name(self) -> None:
+        frame = self.heap.frame("rows")
+        for column in (pa.array([[1]]), pa.array([{"a": 1}]), pa.array([datetime.time(1)]),
+                       pa.array([bytes(16)], pa.uuid()), pa.array([2**63], pa.uint64()),
+                       pa.array([Decimal(2**63)]), pa.array([Decimal("1e-19")]),
+                       pa.array([], pa.list_(pa.int8()))):
+            with self.assertRaisesRegex(farheap.InvalidArgument, '"odd one"'):
+                frame.append({"odd one": column})
+        self.assertEqual(frame.schema.names, [])
+        with self.assertRaises(TypeError):
+            frame.append([1, 2])
+
+    def test_a_failed_append_adds_nothing(self) -> None:
+        def batches() -> Iterator[pa.RecordBatch]:
+            yield pa.record_batch({"n": pa.array(range(500_000))})
+            raise OSError("the disk is gone")
+
+        frame = self.heap.frame("rows")
+        frame.append({"n": [1]})
+        with self.assertRaisesRegex(farheap.InvalidArgument, "the disk is gone"):
+            frame.append(batches())
+        with self.assertRaises(farheap.TypeMismatch):
+            frame.append({"m": [1]})
+        self.assertEqual(frame.count(), 1)
+
+    def test_another_scale_goes_in_only_if_it_is_exact(self) -> None:
+        frame = self.heap.frame("rows")
+        frame.append({"price": [Decimal("1.25")]})
+        frame.append({"price": [Decimal("2.500")]})
+        with self.assertRaisesRegex(farheap.InvalidArgument, '"price".*too fine'):
+            frame.append({"price": [Decimal("2.501")]})
+        self.assertEqual(frame.aggregate(sum=col("price").sum()), {"sum": Decimal("3.75")})
+
+    def test_a_stream_keeps_its_rows_and_its_heap(self) -> None:
+        frame = self.heap.frame("rows")
+        frame.append({"n": pa.array(range(1_000_000))})
+        self.heap.close()
+        reader = farheap.open(self.name).frame("rows").to_batches()
+        self.assertEqual(sum(batch.num_rows for batch in reader), 1_000_000)
+        del reader
+        self.reopen()
+        frame = self.heap.frame("rows")
+        frame.append(frame.to_batches())
+        self.assertEqual(frame.count(), 2_000_000)
+
+
+class QueryTest(HeapCase):
+    def test_queries_agree_with_duckdb(self) -> None:
+        table = duckdb.sql("""
+            select i as id, i % 7 as zone, ((i * 37 % 1000) * 0.01)::decimal(9, 2) as fare,
+                   timestamp '2024-01-01' + to_minutes(i) as pickup from range(20000) t(i)
+        """).to_arrow_table()
+        trips = self.heap.frame("trips")
+        trips.append(table)
+        zones = self.heap.temporary_frame()
+        zones.append({"zone": [1, 2], "name": ["one", "two"]})
+        answer = (trips.filter((col("fare") > Decimal("2.5")) & (col("pickup") >= "2024-01-02"))
+                  .join(zones, "zone", how="left")
+                  .with_column("day", col("pickup").floor(datetime.timedelta(days=1)))
+                  .group_by(["name", "day"], n=farheap.count_rows(), due=(2 * col("fare")).sum())
+                  .top_k(9, farheap.descending("due"), "day", "name"))
+        self.assertEqual(answer.to_arrow().to_pylist(), duckdb.sql("""
+            select name, date_trunc('day', pickup)::timestamp as day, count(*) n, sum(2 * fare) due
+            from "table" left join zones using (zone) where fare > 2.5 and pickup >= '2024-01-02'
+            group by all order by due desc, day, name limit 9
+        """).to_arrow_table().to_pylist())
+
+    def test_constants_keep_their_nanoseconds(self) -> None:
+        frame = self.heap.temporary_frame()
+        frame.append({"at": pa.array([1000, 1001, 1002], pa.timestamp("ns"))})
+        self.assertEqual(frame.filter(col("at") > pd.Timestamp(1001)).count(), 1)
+        self.assertEqual(frame.aggregate(last=(col("at") + pd.Timedelta(5)).max()),
+                         {"last": pd.Timestamp(1007)})
+
+    def test_mistakes_raise(self) -> None:
+        frame = self.heap.temporary_frame()
+        frame.append({"money": [Decimal(2**62)] * 2})
+        with self.assertRaisesRegex(farheap.InvalidArgument, "overflows"):
+            frame.aggregate(sum=col("money").sum())
+        with self.assertRaisesRegex(farheap.InvalidArgument, "monye"):
+            frame.select("monye")
+        with self.assertRaises(TypeError):
+            frame.filter(col("money") > 1 and col("money") < 3)
+        with self.assertRaises(farheap.DeadlinePassed):
+            frame.with_options(timeout=0).sort("money")
+
+
+class PushdownTest(HeapCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.table = duckdb.sql("""
+            select i as id, nullif(i % 500, 3) as zone, md5(i::text) as note, hash(i) / 2 as x,
+                   (i % 9973 * 0.01)::decimal(38, 2) as fare, i % 3 = 0 as paid,
+                   timestamp '2024-01-01' + to_seconds(i) as pickup,
+                   make_timestamp_ns(i * 1001) as exact from range(400000) t(i)
+        """).to_arrow_table()
+        self.heap.frame("trips").append(self.table)
+        self.reopen(budget_bytes=8 << 20)
+        self.trips = self.heap.frame("trips")
+        self.received()
+        pa.table(self.trips)
+        self.whole = self.received()
+
+    def received(self) -> int:
+        before, self.so_far = getattr(self, "so_far", 0), self.heap.stats()["bytes_received"]
+        return self.so_far - before
+
+    def test_duckdb(self) -> None:
+        database = duckdb.connect(config={"threads": 2})
+        database.register("far", self.trips)
+        database.register("near", pl.DataFrame(self.table).to_arrow())
+        database.execute("create table copy as from near")
+
+        def check(query: str) -> int:
+            self.assertEqual(database.sql(query.format("far")).fetchall(),
+                             database.sql(query.format("copy")).fetchall(), query)
+            return self.received()
+
+        for test in ("zone = 7", "zone is null", "zone in (1, 5, 9, 11)", "note like 'ab%'",
+                     "zone = 1 or zone = 9", "fare > 99.5", "paid and id < 999", "x < 1e16",
+                     "pickup between '2024-01-02' and '2024-01-02 01:00'",
+                     "exact < '1970-01-01 00:00:00.001'"):
+            moved = check(f"select * from {{}} where {test} order by id")
+            self.assertLess(moved, self.whole / 10, test)
+        self.assertLess(check("select sum(zone) from {}"), self.whole / 5)
+        for test in ("zone not in (1, 2)", "zone != 4", "x < 'nan'::double", "x >= 'nan'::double",
+                     "pickup < 'infinity'", "fare < 1e30::decimal(38, 2)",
+                     f"note < '{'z' * 5000}' and zone = 2"):
+            check(f"select count(*), sum(id) from {{}} where {test}")
+        check("select count(*) from {0} a join {0} b on a.id = b.zone")
+        check("select id from {} limit 3")
+
+    def test_polars(self) -> None:
+        near = pl.DataFrame(self.table).lazy()
+        for test in (pl.col("zone") == 7, pl.col("zone").is_in([1, 5, 9, 11]),
+                     pl.col("zone").is_null(), pl.col("id").is_between(5, 900) & pl.col("paid"),
+                     pl.col("pickup") < datetime.datetime(2024, 1, 1, 1)):
+            self.assertTrue(self.trips.lazy().filter(test).collect().equals(
+                near.filter(test).collect()), test)
+            self.assertLess(self.received(), self.whole / 10, test)
+        self.assertEqual(self.trips.lazy().select(pl.col("zone").sum()).collect().item(),
+                         near.select(pl.col("zone").sum()).collect().item())
+        self.assertLess(self.received(), self.whole / 5)
+        for test in (pl.col("note").str.contains("a.c"), pl.col("fare") > Decimal("99.5"),
+                     pl.col("zone") != 4, pl.col("id") % 5 == 0):
+            self.assertTrue(self.trips.lazy().filter(test).select("id").collect().equals(
+                near.filter(test).select("id").collect()), test)
+
+    def test_what_the_servers_cannot_run_is_filtered_here(self) -> None:
+        zone = pc.field("zone")
+        for test in ((zone == 7) & pc.match_substring_regex(pc.field("note"), "a.c"),
+                     ~zone.isin([1, 2]), zone.isin([1, None]), zone == pa.scalar(None, pa.int64())):
+            self.assertEqual(self.trips.to_batches(["id"], test).read_all(),
+                             self.table.filter(test).select(["id"]), test)

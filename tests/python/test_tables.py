@@ -1,0 +1,103 @@
+"""Maps and caches, and roots that C++ shares."""
+
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from typing import Any
+
+import pyarrow as pa
+from heap_case import HeapCase
+from random_frames import Make, binary, integer, real, signed, text
+
+import farheap
+
+KEYS: dict[Any, Make] = {int: signed(64), str: text, bytes: binary, "uint64": integer(0, 2**64 - 1),
+                         "int32": signed(32), "uint32": integer(0, 2**32 - 1),
+                         bool: lambda rng: rng.random() < 0.5}
+VALUES: dict[Any, Make] = {**KEYS, float: real}
+
+
+class MapTest(HeapCase):
+    def test_acts_as_a_dict(self) -> None:
+        rng = random.Random(1)
+        for value_type, make_value in VALUES.items():
+            for key_type, make_key in KEYS.items():
+                far: Any = self.heap.map(f"{key_type} {value_type}", key_type, value_type)
+                near: dict[Any, Any] = {}
+                for _ in range(100):
+                    key, value = make_key(rng), make_value(rng)
+                    call, *arguments = rng.choice([
+                        ("__setitem__", key, value), ("__contains__", key), ("get", key, 0),
+                        ("pop", key, None), ("setdefault", key, value), ("update", {key: value})])
+                    self.assertEqual(getattr(far, call)(*arguments), getattr(near, call)(*arguments))
+                self.assertEqual(far, near)
+                self.assertEqual((len(far), sorted(far), sorted(far.values())),
+                                 (len(near), sorted(near), sorted(near.values())))
+
+    def test_batches_beyond_the_budget(self) -> None:
+        self.reopen(budget_bytes=8 << 20)
+        far = self.heap.map("far", int, str)
+        far.update((i, f"{i:200}") for i in range(100_000))
+        keys = list(range(-5, 100_000, 7))
+        self.assertEqual(far.get_many(keys, "?"), ["?"] + [f"{i:200}" for i in keys[1:]])
+        self.assertEqual(far.delete_many(keys), len(keys) - 1)
+        self.assertEqual(set(far), set(range(100_000)) - set(keys))
+        far.clear()
+        self.assertFalse(far)
+
+    def test_threads(self) -> None:
+        far = self.heap.map("far", int, int)
+        with ThreadPoolExecutor(4) as threads:
+            winners = list(threads.map(lambda i: far.setdefault(i // 4, i), range(4000)))
+        self.assertEqual(winners, [far[i // 4] for i in range(4000)])
+
+    def test_mistakes_raise_and_change_nothing(self) -> None:
+        far: Any = self.heap.map("far", "int32", float)
+        for error, key, value in ((TypeError, "1", 1.0), (TypeError, 1.5, 1.0), (TypeError, 1, "x"),
+                                  (TypeError, 1, None), (OverflowError, 2**31, 1.0),
+                                  (farheap.InvalidArgument, 1, 2**53 + 1)):
+            with self.assertRaises(error):
+                far[key] = value
+        for call in (far.__getitem__, far.__delitem__, far.pop):
+            self.assertRaises(KeyError, call, 1)
+        self.assertEqual(len(far), 0)
+        self.assertRaises(farheap.TypeMismatch, self.heap.map, "far", int, float)
+        self.assertRaises(farheap.TypeMismatch, self.heap.frame, "far")
+        self.assertRaises(farheap.InvalidArgument, self.heap.map, "other", float, int)
+        self.assertRaises(farheap.InvalidArgument, self.heap.map, "other", int, list)
+        self.assertEqual(list(self.heap.roots()), ["far"])
+
+    def test_a_cache_drops_and_expires(self) -> None:
+        cache = self.heap.cache("pages", int, bytes, capacity_bytes=1 << 20)
+        cache.update((i, bytes(1000)) for i in range(5000))
+        self.assertLess(len(cache), 1100)
+        self.assertEqual(cache.get_many([0, 4999]), [None, bytes(1000)])
+        cache.put(1, b"gone", ttl=0)
+        cache.put(2, b"kept", ttl=3600)
+        self.assertEqual((cache.get(1), cache[2], cache.delete_many([1, 2])), (None, b"kept", 1))
+
+
+class SharingTest(HeapCase):
+    def peer(self, command: str) -> str:
+        self.heap.close()
+        output = subprocess.check_output(["python-peer", command, self.name], text=True)
+        self.reopen()
+        return output
+
+    def test_python_reads_what_cpp_wrote(self) -> None:
+        self.peer("write")
+        self.assertEqual(self.heap.map("names", int, str), {-7: "seven"})
+        self.assertEqual(self.heap.map("rates", str, float), {"eur": 1.25})
+        self.assertEqual(self.heap.map("counts", "uint64", "int32"), {2**64 - 1: -3})
+        self.assertEqual(self.heap.cache("pages", str, bytes, 1 << 20)["/"], b"\xFF\x01")
+        self.assertEqual(pa.table(self.heap.frame("sales")).to_pylist(),
+                         [{"item": "tea", "price": Decimal("3.50")}])
+
+    def test_cpp_reads_what_python_wrote(self) -> None:
+        self.heap.map("names", int, str)[-7] = "sept"
+        self.heap.map("rates", str, float)["eur"] = 0.5
+        self.heap.map("counts", "uint64", "int32").update({2**64 - 1: -4})
+        self.heap.cache("pages", str, bytes, 1 << 20)["/"] = b"home"
+        self.heap.frame("sales").append({"price": [Decimal("0.10"), Decimal("0.20")]})
+        self.assertEqual(self.peer("read"), "sept 0.5 -4 home 30e-2\n")
