@@ -19,8 +19,8 @@ def as_batch(values: Iterable[Any]) -> pa.RecordBatch:
 def _type_with_nanoseconds(values: list[Any]) -> pa.DataType | None:
     """Left to itself, pyarrow would round pandas' times to microseconds."""
     for value in values:
-        if isinstance(value, datetime.datetime) and getattr(value, "nanosecond", 0):
+        if isinstance(value, datetime.datetime) and getattr(value, "nanosecond", 0) != 0:
             return pa.timestamp("ns")
-        if isinstance(value, datetime.timedelta) and getattr(value, "nanoseconds", 0):
+        if isinstance(value, datetime.timedelta) and getattr(value, "nanoseconds", 0) != 0:
             return pa.duration("ns")
     return None

@@ -80,7 +80,8 @@ def random_table(seed: int) -> tuple[pa.Table, pa.Table]:
     given, expected = {}, {}
     for before, after, make in TYPES:
         nulls = rng.choice([0, 0, 0.2, 0.2, 1])
-        column = pa.array([None if rng.random() < nulls else make(rng) for _ in range(rows)], before)
+        values = [None if rng.random() < nulls else make(rng) for _ in range(rows)]
+        column = pa.array(values, before)
         given[str(before)], expected[str(before)] = column, column.cast(after)
     table = pa.table(given)
     cuts = [0, *sorted(rng.randint(0, rows) for _ in range(3)), rows]

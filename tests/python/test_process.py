@@ -24,7 +24,12 @@ class HeapTest(HeapCase):
         self.heap.close()
         owner = farheap.open(self.name)
         go = threading.Event()
-        closer = threading.Thread(target=lambda: (go.wait(), owner.close()))
+
+        def close() -> None:
+            go.wait()
+            owner.close()
+
+        closer = threading.Thread(target=close)
         closer.start()
         interval = sys.getswitchinterval()
         sys.setswitchinterval(1000)  # The closer gets the GIL only if it is given up.
@@ -71,6 +76,27 @@ class InterruptTest(HeapCase):
                 print(frame.count())
             heap.close()
         """, "1000000\n")
+
+    def test_ctrl_c_is_not_lost_in_another_librarys_read(self) -> None:
+        self.check_script("""
+            import signal, time, pyarrow as pa
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            frame = farheap.open(name).frame("rows")
+            frame.append({"n": pa.array(range(3_000_000))})
+            slow = farheap.col("n") + 1
+            for _ in range(150):
+                slow = slow.sin()
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.2)
+                try:
+                    pa.table(frame.with_options(threads=1, placement="local").filter(slow > 2))
+                except OSError as error:
+                    assert "interrupted" in str(error)
+                while True:
+                    time.sleep(0.01)
+            except KeyboardInterrupt:
+                print(frame.count())
+        """, "3000000\n")
 
     def test_ctrl_c_stops_a_wait_for_the_pool(self) -> None:
         self.check_script("""
@@ -152,7 +178,8 @@ class ExitTest(HeapCase):
             if __name__ == "__main__":
                 with farheap.open(name + "-parent"):
                     for method in multiprocessing.get_all_start_methods():
-                        worker = multiprocessing.get_context(method).Process(None, work, "", [method])
+                        context = multiprocessing.get_context(method)
+                        worker = context.Process(target=work, args=[method])
                         worker.start()
                         worker.join()
                         assert worker.exitcode == 0

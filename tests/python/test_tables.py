@@ -4,6 +4,7 @@ import random
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from operator import methodcaller
 from typing import Any
 
 import pyarrow as pa
@@ -27,10 +28,11 @@ class MapTest(HeapCase):
                 near: dict[Any, Any] = {}
                 for _ in range(100):
                     key, value = make_key(rng), make_value(rng)
-                    call, *arguments = rng.choice([
+                    calls: list[tuple[Any, ...]] = [
                         ("__setitem__", key, value), ("__contains__", key), ("get", key, 0),
-                        ("pop", key, None), ("setdefault", key, value), ("update", {key: value})])
-                    self.assertEqual(getattr(far, call)(*arguments), getattr(near, call)(*arguments))
+                        ("pop", key, None), ("setdefault", key, value), ("update", {key: value})]
+                    call = methodcaller(*rng.choice(calls))
+                    self.assertEqual(call(far), call(near))
                 self.assertEqual(far, near)
                 self.assertEqual((len(far), sorted(far), sorted(far.values())),
                                  (len(near), sorted(near), sorted(near.values())))
@@ -48,9 +50,10 @@ class MapTest(HeapCase):
 
     def test_threads(self) -> None:
         far = self.heap.map("far", int, int)
+        keys = [i // 4 for i in range(4000)]
         with ThreadPoolExecutor(4) as threads:
-            winners = list(threads.map(lambda i: far.setdefault(i // 4, i), range(4000)))
-        self.assertEqual(winners, [far[i // 4] for i in range(4000)])
+            winners = list(threads.map(far.setdefault, keys, range(4000)))
+        self.assertEqual(winners, far.get_many(keys))
 
     def test_mistakes_raise_and_change_nothing(self) -> None:
         far: Any = self.heap.map("far", "int32", float)
