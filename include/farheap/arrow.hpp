@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "farheap/batch.hpp"
 #include "farheap/dataframe.hpp"
@@ -73,7 +74,8 @@ void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array);
 /// A stream of the rows that the view has now, in order. From the first `get_next`, a thread runs
 /// the query a few batches ahead, and releasing the stream stops it. A stream's types cannot
 /// change, so a string that is not UTF-8 is an error. The heap must stay open while it is read.
-void export_arrow(const FrameView& rows, ArrowArrayStream* stream);
+/// `get_next` calls `poll` about every 50 ms. If that throws, the query stops and the stream fails.
+void export_arrow(const FrameView& rows, ArrowArrayStream* stream, std::function<void()> poll = {});
 
 /// Copies the rows, and releases both structures even if it throws. It takes integers and floating
 /// point of any width, decimals, bool, strings, binary and views of them, timestamps, dates,

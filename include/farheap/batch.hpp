@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <cmath>
+#include <compare>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -58,12 +59,13 @@ struct LogicalType {
 };
 
 /// A decimal, a duration or a time in nanoseconds. 12.50 is `{1250, LogicalType::decimal(2)}`.
-/// `==` compares both members.
+/// Those of one kind compare by value, whatever their scales.
 struct Quantity {
   std::int64_t count = 0;
   LogicalType type;
 
-  bool operator==(const Quantity&) const = default;
+  std::weak_ordering operator<=>(const Quantity& other) const;
+  bool operator==(const Quantity& other) const { return std::is_eq(*this <=> other); }
 };
 
 /// In UTC.

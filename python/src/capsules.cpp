@@ -1,8 +1,6 @@
 #include "capsules.hpp"
 
-#include <cerrno>
 #include <cstdint>
-#include <exception>
 
 #include "protocol/wire.hpp"
 #include "waiting.hpp"
@@ -28,67 +26,36 @@ void raise_later(const py::error_already_set& error) {
   if (Py_AddPendingCall(raise, pending.get()) == 0) (void)pending.release();
 }
 
-class PythonStream {
- public:
-  PythonStream(SharedArrow<ArrowArrayStream> rows, std::stop_source stop, OpenHeap heap)
-      : heap_(std::move(heap)), rows_(std::move(rows)), stop_(std::move(stop)) {}
+struct PythonStream {
+  OpenHeap heap;
+  SharedArrow<ArrowArrayStream> rows;
+  bool has_failed = false;
 
-  static ArrowArrayStream give(std::unique_ptr<PythonStream> state) {
-    return {.get_schema = [](ArrowArrayStream* stream,
-                             ArrowSchema* out) { return of(stream).get_schema(out); },
-            .get_next = [](ArrowArrayStream* stream,
-                           ArrowArray* out) { return of(stream).get_next(out); },
-            .get_last_error = [](ArrowArrayStream* stream) { return of(stream).last_error(); },
-            .release =
-                [](ArrowArrayStream* stream) {
-                  const WithoutGil unlocked;
-                  std::default_delete<PythonStream>()(&of(stream));
-                  stream->release = nullptr;
-                },
-            .private_data = state.release()};
-  }
-
- private:
   static PythonStream& of(ArrowArrayStream* stream) {
     return *static_cast<PythonStream*>(stream->private_data);
   }
-
-  int get_schema(ArrowSchema* out) {
-    return rows_ ? rows_->get()->get_schema(rows_->get(), out) : EIO;
+  static int get_schema(ArrowArrayStream* stream, ArrowSchema* out) {
+    ArrowArrayStream* inner = of(stream).rows->get();
+    return inner->get_schema(inner, out);
   }
-
-  int get_next(ArrowArray* out) {
-    if (!rows_) return EIO;
-    std::optional<py::gil_scoped_acquire> gil;
-    if (takes_signals()) gil.emplace();
-    try {
-      auto [status, batch] = long_call(
-          [heap = heap_, rows = rows_](const auto& /*stop*/) {
-            std::pair<int, frame::ArrowOwner<ArrowArray>> next;
-            next.first = rows->get()->get_next(rows->get(), next.second.get());
-            return next;
-          },
-          stop_);
-      *out = batch.take();
-      return status;
-    } catch (const py::error_already_set& interruption) {
-      raise_later(interruption);
-      failure_ = "the farheap query was interrupted";
-    } catch (const std::exception& error) {
-      failure_ = error.what();
-    }
-    short_call([&] { rows_.reset(); });  // A call that was left behind may still be using it.
-    return EIO;
+  static int get_next(ArrowArrayStream* stream, ArrowArray* out) {
+    const WithoutGil unlocked;
+    ArrowArrayStream* inner = of(stream).rows->get();
+    const int status = inner->get_next(inner, out);
+    of(stream).has_failed = status != 0;
+    return status;
   }
-
-  const char* last_error() {
-    return rows_ ? rows_->get()->get_last_error(rows_->get()) : failure_.c_str();
+  static const char* get_last_error(ArrowArrayStream* stream) {
+    ArrowArrayStream* inner = of(stream).rows->get();
+    return inner->get_last_error(inner);
   }
-
-  OpenHeap heap_;
-  SharedArrow<ArrowArrayStream> rows_;
-  std::stop_source stop_;
-  std::string failure_;
+  static void release(ArrowArrayStream* stream) {
+    const WithoutGil unlocked;
+    std::unique_ptr<PythonStream> state(&of(stream));
+    stream->release = nullptr;
+    // After Ctrl-C, the query may still be waiting for a pool that does not answer.
+    if (state->has_failed) run_briefly([last = std::shared_ptr<PythonStream>(std::move(state))] {});
+  }
 };
 
 }  // namespace
@@ -115,10 +82,19 @@ SharedArrow<ArrowArrayStream> take_stream(const py::handle& rows) {
       std::exchange(contents_of<ArrowArrayStream>(capsule, "arrow_array_stream"), {}));
 }
 
-py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, std::stop_source stop,
-                        OpenHeap heap) {
-  auto given = std::make_unique<ArrowArrayStream>(PythonStream::give(
-      std::make_unique<PythonStream>(std::move(stream), std::move(stop), std::move(heap))));
+void poll_signals() {
+  if (!takes_signals()) return;
+  const py::gil_scoped_acquire gil;
+  if (PyErr_CheckSignals() == 0) return;
+  raise_later(py::error_already_set());
+  throw Cancelled("the farheap query was interrupted");
+}
+
+py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, OpenHeap heap) {
+  auto given = std::make_unique<ArrowArrayStream>(ArrowArrayStream{
+      &PythonStream::get_schema, &PythonStream::get_next, &PythonStream::get_last_error,
+      &PythonStream::release,
+      std::make_unique<PythonStream>(PythonStream{std::move(heap), std::move(stream)}).release()});
   return {given.release(), "arrow_array_stream", [](void* pointer) {
             const std::unique_ptr<ArrowArrayStream> left(static_cast<ArrowArrayStream*>(pointer));
             if (left->release != nullptr) left->release(left.get());

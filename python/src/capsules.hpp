@@ -1,8 +1,7 @@
-// Arrow's structures as Python's capsules. Every call here needs the GIL.
+// Arrow's structures as Python's capsules. These calls need the GIL.
 #pragma once
 
 #include <memory>
-#include <stop_token>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,8 +21,10 @@ Batch from_record_batch(const py::handle& batch);
 
 /// Takes the stream of anything with `__arrow_c_stream__`.
 SharedArrow<ArrowArrayStream> take_stream(const py::handle& rows);
-/// A stream whose reader waits without the GIL, and until Ctrl-C, which requests `stop`.
-py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, std::stop_source stop, OpenHeap heap);
+/// The `poll` of a stream, which throws after Ctrl-C. It takes the GIL itself.
+void poll_signals();
+/// A stream whose reader waits without the GIL, and which keeps its heap open.
+py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, OpenHeap heap);
 
 /// In order, and with keys that repeat, which pyarrow's own calls leave out.
 std::vector<std::pair<std::string, std::string>> metadata_of(const py::handle& schema);

@@ -31,12 +31,10 @@ struct Rows {
     return now;
   }
   template <class Query>
-  auto run(Query query, const std::stop_source& source = {}) const {
-    return long_call(
-        [rows = *this, query = std::move(query)](const std::stop_token& stop) {
-          return query(rows.view.with_options(rows.options_until(stop)));
-        },
-        source);
+  auto run(Query query) const {
+    return long_call([rows = *this, query = std::move(query)](const std::stop_token& stop) {
+      return query(rows.view.with_options(rows.options_until(stop)));
+    });
   }
 };
 
@@ -78,13 +76,12 @@ Rows with_options(Rows rows, std::optional<Placement> placement, std::optional<u
 }
 
 py::capsule stream_of(const Rows& rows) {
-  const std::stop_source stop;
   const auto start = [](const FrameView& view) {
     auto stream = std::make_shared<frame::ArrowOwner<ArrowArrayStream>>();
-    export_arrow(view, stream->get());
+    export_arrow(view, stream->get(), &poll_signals);
     return stream;
   };
-  return give_stream(rows.run(start, stop), stop, rows.heap);
+  return give_stream(rows.run(start), rows.heap);
 }
 
 Frame open_frame(const OpenHeap& open, const std::optional<std::string>& name) {

@@ -39,17 +39,21 @@ bool takes_signals();
 /// then ends by itself, so it must own all that it uses, and use no Python object.
 void run_interruptibly(std::function<void()> call, std::stop_source stop);
 
-/// The same, for a call that takes a `std::stop_token`, and may give a result.
+/// Starts such a call, and waits only a moment for it.
+void run_briefly(std::function<void()> call);
+
+/// `run_interruptibly`, for a call that takes a `std::stop_token`, and may give a result.
 template <class Call>
-auto long_call(Call call, const std::stop_source& stop = {}) {
+auto long_call(Call call) {
   using Result = std::invoke_result_t<Call&, std::stop_token>;
   if constexpr (std::is_void_v<Result>) {
+    const std::stop_source stop;
     run_interruptibly(std::bind_front(std::move(call), stop.get_token()), stop);
   } else {
     auto result = std::make_shared<std::optional<Result>>();
-    long_call([result, call = std::move(call)](
-                  const std::stop_token& token) mutable { result->emplace(call(token)); },
-              stop);
+    long_call([result, call = std::move(call)](const std::stop_token& token) mutable {
+      result->emplace(call(token));
+    });
     return std::move(*result).value();
   }
 }

@@ -11,6 +11,13 @@
 
 namespace farheap {
 
+std::weak_ordering Quantity::operator<=>(const Quantity& other) const {
+  if (type.kind != other.type.kind) return type.kind <=> other.type.kind;
+  __extension__ using Wide = __int128;
+  return Wide{count} * agents::power_of_ten(other.type.scale) <=>
+         Wide{other.count} * agents::power_of_ten(type.scale);
+}
+
 std::string type_name(const Field& field) {
   constexpr std::array<std::string_view, 4> kUnits = {"s", "ms", "us", "ns"};
   if (!agents::has_valid_type(field)) return "unknown";

@@ -67,6 +67,8 @@ TEST_F(LogicalTypesTest, ComparesAndRoundsExactlyAtAnyScale) {
 }
 
 TEST_F(LogicalTypesTest, MoneyStaysExact) {
+  EXPECT_EQ(decimal_of(1250, 2), decimal_of(125, 1));
+  EXPECT_LT(decimal_of(1250, 2), decimal_of(13, 0));
   const Expr price = col("price");
   EXPECT_EQ(value_of(price + 1), Cell(decimal_of(-1155, 2)));
   EXPECT_EQ(value_of(price - decimal_of(1, 3)), Cell(decimal_of(-12551, 3)));
