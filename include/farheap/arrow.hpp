@@ -80,11 +80,11 @@ void export_arrow(const FrameView& rows, ArrowArrayStream* stream, std::function
 /// Copies the rows, and releases both structures even if it throws. It takes integers and floating
 /// point of any width, decimals, bool, strings, binary and views of them, timestamps, dates,
 /// durations, null, and dictionaries of these. Any other type, or a value that would change, throws
-/// `InvalidArgument` with the column's name.
+/// `InvalidArgument` with the column's name. Binary becomes plain strings.
 Batch import_arrow(ArrowSchema* schema, ArrowArray* array);
 
 /// Appends a whole stream of such batches atomically and within the budget, and returns how many
-/// rows that was. It releases the stream even if it throws.
+/// rows that was. Binary stays binary. It releases the stream even if it throws.
 std::uint64_t append_arrow(DataFrame& frame, ArrowArrayStream* stream,
                            const QueryOptions& options = {});
 

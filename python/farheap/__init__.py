@@ -13,13 +13,13 @@ from ._errors import (
     Unavailable, UsageError,
 )
 from ._frames import Frame, View
-from ._heap import Heap, open
+from ._heap import Heap, Root, open, roots
 from ._tables import Cache, Map
 
 __all__ = [
     "AccessDenied", "Aggregate", "BudgetExceeded", "Cache", "DataLost", "DeadlinePassed", "Error",
     "Expr", "Fenced", "Forked", "Frame", "HandedOver", "Heap", "HeapInUse", "InvalidArgument",
-    "Map", "NotFound", "OutcomeUnknown", "PartlyDone", "PoolFull", "SortKey", "TypeMismatch",
-    "Unavailable", "UsageError", "View", "__version__", "col", "count_rows", "descending",
-    "if_else", "lit", "open", "row_number",
+    "Map", "NotFound", "OutcomeUnknown", "PartlyDone", "PoolFull", "Root", "SortKey",
+    "TypeMismatch", "Unavailable", "UsageError", "View", "__version__", "col", "count_rows",
+    "descending", "if_else", "lit", "open", "roots", "row_number",
 ]

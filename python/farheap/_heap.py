@@ -4,6 +4,7 @@ import multiprocessing.util
 import os
 import sys
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TypeVar
 
 from . import _core
@@ -31,6 +32,21 @@ def open(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "", cr
     return Heap(name, heap)
 
 
+@dataclass(frozen=True)
+class Root:
+    """A heap's container. Its sizes are `None` if it may lack data that was lost."""
+
+    name: str
+    type: str
+    count: int | None
+    bytes: int | None
+
+
+def roots(heap: str, *, pool: str = "", key_file: str | os.PathLike[str] = "") -> list[Root]:
+    """What a heap has saved, whoever has it open. This pauses that owner's saving briefly."""
+    return [Root(*root) for root in _core.roots_of(heap, pool, os.fspath(key_file))]
+
+
 def _close_in_worker(name: str, close: Callable[[], None]) -> None:
     """A forked worker ends in `os._exit`, which runs neither destructors nor exit handlers."""
     try:
@@ -51,7 +67,7 @@ class Heap:
         self.name = name
         self._heap = heap
 
-    def roots(self) -> list[str]:
+    def root_names(self) -> list[str]:
         """The names of its frames, maps, caches and other containers."""
         return sorted(self._heap.root_names())
 

@@ -2,9 +2,11 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "bindings.hpp"
 #include "farheap/errors.hpp"
+#include "inspect/inspector.hpp"
 #include "waiting.hpp"
 
 namespace farheap::python {
@@ -93,6 +95,22 @@ py::dict stats_of(const OpenHeap& open) {
   return counts;
 }
 
+py::list roots_of(std::string name, std::string pool, std::string key_file) {
+  const HeapOptions options{.pool = std::move(pool), .key_file = std::move(key_file)};
+  const auto roots = long_call([name = std::move(name), options](const auto& /*stop*/) {
+    std::vector<inspect::RootSummary> found;
+    runtime::outlast_lost_snapshots(
+        [&] { found = inspect::Inspector({.name = name}, options).roots(); });
+    return found;
+  });
+  py::list rows;
+  for (const auto& [root, kind, type, size] : roots) {
+    rows.append(py::make_tuple(root, type, size ? py::cast(size->count) : py::none(),
+                               size ? py::cast(size->bytes) : py::none()));
+  }
+  return rows;
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_core, module) {
@@ -107,6 +125,7 @@ PYBIND11_MODULE(_core, module) {
       .def("root_names", waiting(&Heap::root_names))
       .def("remove_root", waiting<std::string>(&Heap::remove_root))
       .def("stats", &stats_of);
+  module.def("roots_of", &roots_of);
   bind_expressions(module);
   bind_frames(module);
   bind_tables(module);

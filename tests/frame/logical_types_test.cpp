@@ -133,6 +133,9 @@ TEST_F(LogicalTypesTest, CsvHasTheValuesAndNotTheCounts) {
   std::ostringstream text;
   write_csv(sample().with_column("small", decimal_of(-5, 2)), text);
   EXPECT_EQ(text.str(), "price,wait,at,small\n-12.55,1.500,1969-12-31 23:59:59.999999999,-0.05\n");
+  DataFrame prices = sample().select({"price"}).collect();
+  std::istringstream whole("price\n12\n");
+  EXPECT_THROW(read_csv(prices, whole), TypeMismatch);
 }
 
 // This is how a library of 0.6 reads a header.

@@ -21,6 +21,9 @@ class StreamAndStopTest : public SmallHeapTest {
     frame.append(batch_of(sample_schema(), rows));
     return frame;
   }
+  static FrameView with_bytes(const FrameView& sample) {
+    return sample.with_column("note", col("note").to_binary());
+  }
   static frame::ArrowOwner<ArrowArrayStream> stream_of(const FrameView& view) {
     frame::ArrowOwner<ArrowArrayStream> stream;
     export_arrow(view, stream.get());
@@ -34,7 +37,7 @@ class StreamAndStopTest : public SmallHeapTest {
 
 TEST_F(StreamAndStopTest, AStreamHasTheRowsThatItBeganWith) {
   DataFrame source = load();
-  auto stream = stream_of(source);
+  auto stream = stream_of(with_bytes(source));
   source.append_row(rows.front());
   auto copy = heap().temporary<DataFrame>();
   EXPECT_EQ(append_arrow(copy, stream.get()), rows.size());
@@ -45,7 +48,7 @@ TEST_F(StreamAndStopTest, AStreamHasTheRowsThatItBeganWith) {
 TEST_F(StreamAndStopTest, AStreamMayBeReleasedAtAnyPoint) {
   const DataFrame source = load();
   for (int batches = 0; batches < 3; ++batches) {
-    auto stream = stream_of(source);
+    auto stream = stream_of(with_bytes(source));
     for (int i = 0; i < batches; ++i) {
       frame::ArrowOwner<ArrowArray> batch;
       ASSERT_EQ(stream.get()->get_next(stream.get(), batch.get()), 0);

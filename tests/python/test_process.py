@@ -20,6 +20,14 @@ class HeapTest(HeapCase):
         self.heap.close()
         self.assertRaises(farheap.UsageError, numbers.get, 1)
 
+    def test_roots_are_listed_beside_their_owner(self) -> None:
+        self.heap.map("names", int, str).update({1: "a", 2: "b"})
+        self.heap.frame("rows").append({"n": [1, 2, 3]})
+        self.heap.flush()
+        self.assertEqual([(root.name, root.type, root.count) for root in farheap.roots(self.name)],
+                         [("names", "HashMap<int64, string>", 2), ("rows", "DataFrame", 3)])
+        self.assertRaises(farheap.NotFound, farheap.roots, "absent")
+
     def test_other_threads_run_while_a_call_waits(self) -> None:
         self.heap.close()
         owner = farheap.open(self.name)
@@ -39,7 +47,7 @@ class HeapTest(HeapCase):
         finally:
             sys.setswitchinterval(interval)
         closer.join()
-        self.assertEqual(list(self.heap.roots()), [])
+        self.assertEqual(self.heap.root_names(), [])
 
 
 class InterruptTest(HeapCase):

@@ -69,7 +69,7 @@ class MapTest(HeapCase):
         self.assertRaises(farheap.TypeMismatch, self.heap.frame, "far")
         self.assertRaises(farheap.InvalidArgument, self.heap.map, "other", float, int)
         self.assertRaises(farheap.InvalidArgument, self.heap.map, "other", int, list)
-        self.assertEqual(list(self.heap.roots()), ["far"])
+        self.assertEqual(self.heap.root_names(), ["far"])
 
     def test_a_cache_drops_and_expires(self) -> None:
         cache = self.heap.cache("pages", int, bytes, capacity_bytes=1 << 20)

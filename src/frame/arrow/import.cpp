@@ -291,7 +291,12 @@ Batch import_arrow(ArrowSchema* schema, ArrowArray* array) {
     if (is_live(array)) array->release(array);
   };
   require(is_live(schema) && is_live(array), "the Arrow schema or array is null or was released");
-  return frame::import_rows(*schema, *array, 0, array->length);
+  Batch batch = frame::import_rows(*schema, *array, 0, array->length);
+  // `export_arrow` gives one frame's strings as text or as binary, batch by batch.
+  for (Field& field : batch.schema) {
+    if (field.logical == LogicalType::binary()) field.logical = {};
+  }
+  return batch;
 }
 
 }  // namespace farheap
