@@ -281,10 +281,15 @@ void ControlLink::beat_on_time() {
     broadcast(protocol::encode_control(*traffic));
   }
   for (Link& link : links_) {
+    give_way();
     tell_key_news(link);
     check_life(link);
+    give_way();
+    if (link.joined) link.connection->flush();
   }
+  give_way();
   peers_.tick(Clock::now());
+  give_way();
   if (!stop_) return;
   broadcast(protocol::encode_control(stop_->next_call()));
   follow_stop_request();

@@ -20,12 +20,13 @@ protocol::CopyReport report_on(ShardCopy& copy) {
 
 }  // namespace
 
-protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between_heaps) {
+protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> give_way) {
+  give_way();
   measure_load(now);
   drop_count_ = holdings_.ledger().drop_count();
   protocol::Heartbeat beat = totals();
   for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
-    between_heaps();
+    give_way();
     const bool changed = heap->take_changed();
     const auto known = reported_.find(heap->id());
     if (known == reported_.end() && !changed) continue;
@@ -34,6 +35,7 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
     const bool active = last.last_active && now - *last.last_active < kActiveFor;
     if (!changed && active == last.report.owner_active && last.copies.empty()) continue;
 
+    give_way();
     protocol::HeapReport report = heap->report();
     report.owner_active = active;
     if (report != last.report) beat.heaps.push_back(report);
@@ -43,6 +45,7 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
       last.copies.clear();
       last.kept_for_silent_bytes = 0;
       for (const protocol::ShardUsage& usage : report.shards) {
+        give_way();
         if (!active) last.kept_for_silent_bytes += heap->shard(usage.shard).bytes_kept_for_owner();
         const protocol::CopyReport copy = report_on(heap->shard(usage.shard));
         if (copy != protocol::CopyReport{}) last.copies[{heap->id(), usage.shard}] = copy;
@@ -50,8 +53,10 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> between
       last.report = std::move(report);
     }
   }
+  give_way();
   count_kept_for_silent();
   add_standing(beat);
+  give_way();
   return beat;
 }
 
@@ -94,7 +99,7 @@ void Reporter::add_standing(protocol::Heartbeat& beat) const {
 }
 
 std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
-                                                          FunctionRef<void()> between_heaps) {
+                                                          FunctionRef<void()> give_way) {
   const auto elapsed_us = static_cast<std::uint64_t>(std::max<std::int64_t>(
       (now - std::exchange(load_reported_at_, now)) / std::chrono::microseconds(1), 1));
   // Rounded up, or a thousand light heaps would add up to nothing.
@@ -108,7 +113,7 @@ std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
   protocol::LoadReport load{gain(&WorkerCounts::awake_ns, awake_ns_),
                             gain(&WorkerCounts::starved_ns, starved_ns_)};
   for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
-    between_heaps();
+    give_way();
     const std::uint64_t read_ns = heap->take_read_ns();
     if (read_ns > 0 && busy_percent_ >= protocol::kLeastHotPercent) {
       load.heaps.push_back({heap->id(), millicores(read_ns)});
@@ -119,7 +124,7 @@ std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
 }
 
 std::optional<protocol::TrafficReport> Reporter::traffic_report(Instant now,
-                                                                FunctionRef<void()> between_heaps) {
+                                                                FunctionRef<void()> give_way) {
   if (now - traffic_reported_at_ < protocol::TrafficReport::kInterval) return std::nullopt;
   const auto elapsed_ms = static_cast<std::uint64_t>(
       (now - std::exchange(traffic_reported_at_, now)) / std::chrono::milliseconds(1));
@@ -128,7 +133,7 @@ std::optional<protocol::TrafficReport> Reporter::traffic_report(Instant now,
   };
   protocol::TrafficReport report;
   for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
-    between_heaps();
+    give_way();
     if (const protocol::Traffic sums = heap->take_traffic(); sums != protocol::Traffic{})
       report.heaps[heap->id()] = {per_s(sums.reads), per_s(sums.writes), per_s(sums.pages)};
   }

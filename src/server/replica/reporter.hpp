@@ -17,14 +17,13 @@ class Reporter {
       : holdings_(holdings), forwarded_(forwarded) {}
 
   /// Lists the heaps that have changed since the last call. Send it on every open link.
-  protocol::Heartbeat heartbeat(Instant now, FunctionRef<void()> between_heaps = [] {});
+  protocol::Heartbeat heartbeat(Instant now, FunctionRef<void()> give_way = [] {});
   /// Lists every heap as of the last `heartbeat()`. Send it on a new link, after `Join`.
   protocol::Heartbeat full_heartbeat() const;
   /// Covers the time since the last call. Empty if the server was about idle.
-  std::optional<protocol::LoadReport> load_report(Instant now, FunctionRef<void()> between_heaps);
+  std::optional<protocol::LoadReport> load_report(Instant now, FunctionRef<void()> give_way);
   /// Empty unless one is due, and some heap has been used.
-  std::optional<protocol::TrafficReport> traffic_report(Instant now,
-                                                        FunctionRef<void()> between_heaps);
+  std::optional<protocol::TrafficReport> traffic_report(Instant now, FunctionRef<void()> give_way);
 
  private:
   struct Reported {
