@@ -121,6 +121,21 @@ TEST(PacerOnASharedCore, StopsPollingForOtherProgramsButNotForItsOwnHeartbeat) {
   EXPECT_FALSE(stops_polling(88));
 }
 
+TEST(PacerOnASharedCore, KeepsPollingWhileReadsFarOutnumberTheOtherProgramsTurns) {
+  const auto stops_polling = [](std::int64_t preemptions) {
+    WorkerCounts counts;
+    Pacer::Usage usage;
+    Pacer pacer(counts,
+                [&] { return usage = {usage.cpu_time + 18ms, usage.preemptions + preemptions}; });
+    Instant now{1h};
+    pacer.woke(now);
+    for (int i = 0; i < 2500; ++i) pacer.looked_for_reads(now += 20us, true);
+    return pacer.should_sleep();
+  };
+  EXPECT_FALSE(stops_polling(90));
+  EXPECT_TRUE(stops_polling(1000));
+}
+
 TEST(PacerOfPlugIns, AWaitForTheirProcessIsNoLostTime) {
   const auto starved_ns = [](Duration delegated) {
     WorkerCounts counts;

@@ -27,6 +27,9 @@ constexpr double kHeavyShare = 0.8;
 constexpr Duration kCheckEvery = 20ms;
 // The server's own other threads and the kernel's take the core a few times in each check.
 constexpr std::int64_t kUsualPreemptions = 10;
+// A client on the same core needs it for each read. A rival that takes it far less often than that
+// delays fewer reads than sleeping would.
+constexpr std::int64_t kReadsPerPreemption = 8;
 constexpr Duration kShortestSharing = 100ms;
 constexpr Duration kLongestSharing = 3200ms;
 
@@ -126,8 +129,10 @@ void Pacer::check_for_contention() {
   const Duration cpu_time = usage_.cpu_time - before.cpu_time;
   // Time that a hypervisor takes comes with no preemption, and sleeping would not win it back.
   const std::int64_t preemptions = usage_.preemptions - before.preemptions;
-  const bool contended = preemptions > kUsualPreemptions + usage_.own_slices - before.own_slices ||
-                         (preemptions > 1 && cpu_time * 4 < awake_ * 3);
+  const std::int64_t reads = looks_with_reads_ - std::exchange(looks_checked_, looks_with_reads_);
+  const std::int64_t tolerated =
+      kUsualPreemptions + usage_.own_slices - before.own_slices + (reads / kReadsPerPreemption);
+  const bool contended = preemptions > tolerated || (preemptions > 1 && cpu_time * 4 < awake_ * 3);
   // Once is not enough: a large heartbeat or a scrape of the metrics can take milliseconds.
   const bool shared = std::exchange(was_contended_, contended) && contended;
   if (now_ >= sharing_until_) {

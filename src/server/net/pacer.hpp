@@ -107,7 +107,8 @@ class Pacer {
   Instant last_job_;
   Instant last_stream_work_;
   Duration read_credit_{};
-  std::uint64_t looks_with_reads_ = 0;
+  std::int64_t looks_with_reads_ = 0;
+  std::int64_t looks_checked_ = 0;  // Of those, by the last check for contention.
   Instant counted_from_;
   std::atomic<Instant> readers_until_{};
   Instant poll_until_;
