@@ -34,6 +34,7 @@ class Sender {
 
   std::size_t queued_bytes() const { return queued_bytes_; }
   bool can_send() const;
+  bool has_sealed_slice() const { return sealed_text_bytes_.load(std::memory_order_relaxed) != 0; }
   /// Sends at most so many of the queued bytes, unless another thread has the role. `buffer` is the
   /// caller's, so that it stays in that thread's cache. A step that only seals keeps it, and
   /// the one that writes gives it to its own caller.
@@ -53,7 +54,6 @@ class Sender {
   bool refill();
   /// Then it goes at once, from any thread: somebody may be waiting for the answer.
   bool has_little_queued() const { return queued_bytes() < kRecordBytes; }
-  bool has_sealed_slice() const { return sealed_text_bytes_.load(std::memory_order_relaxed) != 0; }
   void seal(std::size_t most_bytes, std::vector<char>& buffer);
   /// Returns the buffer.
   std::vector<char> write_sealed();

@@ -300,9 +300,22 @@ void Stream::share_or_write_slice() {
   if (options_.shares_sending && is_open() && !tls_.failure() &&
       (loop_.is_brief() || sender_->queued_bytes() >= kBytesWorthSharing)) {
     loop_.send_board_.list(sender_);
+  } else if (is_open() && !tls_.failure() && handlers_->between_steps && !options_.shares_sending) {
+    write_slice_in_steps();
   } else {
     write_slice();
   }
+}
+
+void Stream::write_slice_in_steps() {
+  sender_->try_send(sent_slice_bytes(), loop_.send_buffer_, SendSteps::kOne);
+  if (!sender_->has_sealed_slice()) return;
+  give_way();
+  if (!closed()) sender_->try_send(0, loop_.send_buffer_, SendSteps::kOne);
+}
+
+std::size_t Stream::sent_slice_bytes() const {
+  return std::max(options_.slice_bytes, sender_->queued_bytes() > kLongRunBytes ? kReadBytes : 0);
 }
 
 void Stream::write_slice() {
@@ -313,9 +326,7 @@ void Stream::write_slice() {
   }
   if (tls_.failure()) return sender_->try_alert();
   if (options_.shares_sending && !sender_->can_send()) return;
-  const std::size_t slice_bytes =
-      std::max(options_.slice_bytes, sender_->queued_bytes() > kLongRunBytes ? kReadBytes : 0);
-  if (sender_->try_send(slice_bytes, loop_.send_buffer_) && options_.shares_sending) {
+  if (sender_->try_send(sent_slice_bytes(), loop_.send_buffer_) && options_.shares_sending) {
     loop_.send_board_.list(sender_);
   }
 }

@@ -67,6 +67,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   bool has_long_work(bool readable) const;
   void read_slice();
   void write_slice();
+  /// The same, and gives way between sealing and writing.
+  void write_slice_in_steps();
+  std::size_t sent_slice_bytes() const;
   void share_or_write_slice();
   void follow_handshake();
   std::string_view deliver(std::string_view plain);

@@ -89,6 +89,7 @@ DataStatus PageMerger::merge_within(Room room, const std::shared_ptr<HeapCopy>& 
         return DataStatus::kBadRequest;
       }
     }
+    outputs_.serve_reads();
     DataStatus status = apply_run(heap, shard, generation, page.saved(), room);
     if (status == DataStatus::kOk && stray) {
       status = book(heap, shard, copy.fill_stray(lane_, generation, *stray, run_.room(room)));

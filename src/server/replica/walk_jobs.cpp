@@ -96,9 +96,11 @@ class CountJob final : public Job {
 
 class PullJob final : public Job {
  public:
-  PullJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard,
-          ShardWalk walk, std::size_t page_bytes, std::optional<protocol::Version> above = {})
+  PullJob(Outputs& outputs, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+          protocol::ShardIndex shard, ShardWalk walk, std::size_t page_bytes,
+          std::optional<protocol::Version> above = {})
       : Job(heap->store().budget()),
+        outputs_(outputs),
         id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
@@ -114,7 +116,10 @@ class PullJob final : public Job {
     if (tables == nullptr) return encode_refusal(id_, DataStatus::kNotServed);
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
-    const bool more = walk_.step(*tables, [this](const HashedObject& offered) {
+    std::size_t offers = 0;
+    const bool more = walk_.step(*tables, [&](const HashedObject& offered) {
+      // Listing the objects takes as long as copying them.
+      if (offers++ == 0) outputs_.serve_reads();
       if (above_ && offered.object->version() <= *above_) {
         ++skipped_;
         return !is_full();
@@ -193,6 +198,7 @@ class PullJob final : public Job {
     page_.add_stored({.container = container, .erased = true, .key = keys.begin()->first});
   }
 
+  Outputs& outputs_;
   std::uint64_t id_;
   std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
@@ -318,33 +324,38 @@ std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
   return std::make_unique<ScanJob>(lane, id, std::move(owner), request, pulled, page_bytes);
 }
 
-std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
-                                   const protocol::Pull& request, std::size_t page_bytes) {
+std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
+                                   std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
+                                   std::size_t page_bytes) {
   if (request.from_container == protocol::kKeptForUndo ||
       request.from_container == protocol::kHeldWrites) {
     return std::make_unique<KeptJob>(id, std::move(heap), request, page_bytes);
   }
   ShardWalk walk(lane, heap->shard(request.shard), request);
-  return std::make_unique<PullJob>(id, std::move(heap), request.shard, std::move(walk), page_bytes);
+  return std::make_unique<PullJob>(outputs, id, std::move(heap), request.shard, std::move(walk),
+                                   page_bytes);
 }
 
-std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
+                                   std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullStretch& request, std::size_t page_bytes) {
   const protocol::ShardIndex shard = request.from.shard;
   ShardWalk walk(lane, heap->shard(shard), request);
-  auto job = std::make_unique<PullJob>(id, std::move(heap), shard, std::move(walk), page_bytes);
+  auto job =
+      std::make_unique<PullJob>(outputs, id, std::move(heap), shard, std::move(walk), page_bytes);
   // In a later epoch the copy may have been dropped and begun again, and would look empty.
   return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 
-std::unique_ptr<Job> make_pull_job(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
+                                   std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullNewer& request, std::size_t page_bytes) {
   if (request.from.from_container == protocol::kKeptForUndo)
     return std::make_unique<KeptJob>(id, std::move(heap), request.from, page_bytes, true);
   const protocol::ShardIndex shard = request.from.shard;
   ShardWalk walk(lane, heap->shard(shard), request.from);
-  auto job = std::make_unique<PullJob>(id, std::move(heap), shard, std::move(walk), page_bytes,
-                                       request.above);
+  auto job = std::make_unique<PullJob>(outputs, id, std::move(heap), shard, std::move(walk),
+                                       page_bytes, request.above);
   return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 
