@@ -57,6 +57,8 @@ farheap_bench_test(Features features --sizes 8,64KiB --threads 2 --scale 0.01 --
 farheap_bench_test(HotServer hot-server --clients 40 --rate 4000 --workers 2 --second-workers 1
                    --cores 1 --background-cores 1 --light --heavy 2 --data 8MiB --warm-up 0.2
                    --seconds 1)
+farheap_bench_test(HotServerThin hot-server-thin --clients 10 --rate 1000 --cores 1 --keys 200
+                   --warm-up 0.2 --seconds 0.5)
 farheap_bench_test(HotSetMoves hot-server --clients 10 --rate 4000 --workers 1 --cores 1
                    --background-cores 1 --data 8MiB --warm-up 0.2 --seconds 1.2 --moves 2)
 farheap_bench_test(HotStall hot-server --clients 10 --rate 2000 --workers 1 --second-workers 1

@@ -79,13 +79,14 @@ class EchoClient final : public HotClient {
 
 }  // namespace
 
-EchoServer::EchoServer(unsigned workers) : times_(workers) {
+EchoServer::EchoServer(unsigned workers, bool times_requests)
+    : times_requests_(times_requests), times_(workers) {
   const auto any = transport::Endpoint::loopback();
   while (sockets_.size() < workers) {
     const FileDescriptor& socket = sockets_.emplace_back(transport::open_socket(any, SOCK_DGRAM));
     endpoints_.push_back(transport::bind_socket(socket, any));
     transport::grow_buffers(socket, kEchoBufferBytes);
-    transport::set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    transport::set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, times_requests ? 1 : 0);
   }
 }
 
@@ -111,10 +112,11 @@ void EchoServer::serve(const std::stop_token& stop, std::size_t worker, int cpu)
     if (const int count = ::recvmmsg(socket, requests.data(), kEchoesAtOnce, 0, nullptr);
         count > 0) {
       ::sendmmsg(socket, replies.data(), count, 0);
+      polls = 0;
+      if (!times_requests_) continue;
       const auto sent = std::chrono::system_clock::now();
       const std::lock_guard hold(times_[worker].mutex);
       for (int i = 0; i < count; ++i) times_[worker].inside.record(sent - arrivals[i].time());
-      polls = 0;
     } else if (polls % 256 == 0) {
       std::this_thread::yield();  // A sender may share the core.
     }

@@ -17,11 +17,12 @@ namespace farheap::bench {
 /// alike.
 class EchoServer {
  public:
-  explicit EchoServer(unsigned workers);
+  explicit EchoServer(unsigned workers, bool times_requests = true);
 
   void start(const Cpus& cpus);
   /// It has one socket, to one worker. Its reads find empty values, and its writes go nowhere.
   std::unique_ptr<HotClient> open_client(unsigned number) const;
+  const transport::Endpoint& endpoint(unsigned worker) const { return endpoints_[worker]; }
   /// Requests' time inside it since the last call, measured as a server does.
   Report mark();
 
@@ -33,6 +34,7 @@ class EchoServer {
 
   void serve(const std::stop_token& stop, std::size_t worker, int cpu);
 
+  const bool times_requests_;
   std::vector<FileDescriptor> sockets_;
   std::vector<transport::Endpoint> endpoints_;
   std::vector<Times> times_;
