@@ -18,7 +18,7 @@ The versions were Python 3.12, pyarrow 25, DuckDB 1.5.1 and Polars 1.44.
 
 pyarrow has no public way to walk an expression. Its text is ambiguous, so the package reads its serialized form: an Arrow file whose metadata lists the tree. DuckDB does not test a filter again once it has handed it over. So a part that is not understood, or that the frame refuses, makes pyarrow apply the whole filter to what comes back.
 
-The first test expected DuckDB to hand over `is null`. It does not, nor a bare bool column, and Polars keeps its tests of decimals. The tests count received bytes: under a tenth of the frame for each of 14 filters, and under a fifth for one column of eight.
+The first test expected DuckDB to hand over `is null`. It does not, nor a bare bool column, and Polars keeps its tests of decimals. The tests count received bytes: under a tenth of the frame for each of 14 filters, and under a fifth for one column of eight. With a budget of 8 MiB, one hour's rows once moved a sixth: a reply may then have only 32 KiB, and a server declines the rest of a request once one whole group has matched. The tests therefore use a larger budget.
 
 ## A stream from a scan
 
@@ -57,7 +57,7 @@ The library's part is `QueryOptions::stop`, which is checked for each object rea
 | New values of `ColumnType` | They refuse such plans and row groups, so those must be fetched, by a rule for each server's release. | Every kernel and codec learns them. |
 | **Logical types over int64 and strings** | They see only what they know. | One file compiles their operations. |
 
-Only the frame's header names a logical type, with a code that a library of 0.6 refuses, so none can take cents for dollars. A frame with no such column keeps its bytes.
+Only the frame's header names a logical type, with a code that a library of 0.6 refuses, so none can take cents for dollars. The package's tests of frames, maps and caches pass against a pool of real 0.6.0 programs. A frame with no such column keeps its bytes.
 
 A decimal has 64 bits, not 128. That holds 18 digits, and a value or a sum beyond it throws. It goes out with a precision of 38, which is Polars' default and that of DuckDB's sums.
 

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import tempfile
 import textwrap
 import unittest
 
@@ -26,10 +27,11 @@ class HeapCase(unittest.TestCase):
     def run_script(self, script: str) -> subprocess.CompletedProcess[str]:
         """Runs it in a new interpreter, to which `name` is the heap's, and then reopens that."""
         self.heap.close()
-        with open("script.py", "w") as file:
+        with tempfile.NamedTemporaryFile("w", suffix=".py") as file:
             file.write(f"import farheap\nname = {self.name!r}\n{textwrap.dedent(script)}")
-        result = subprocess.run([sys.executable, "-W", "ignore", "script.py"], text=True,
-                                capture_output=True, timeout=300)
+            file.flush()
+            result = subprocess.run([sys.executable, "-W", "ignore", file.name], text=True,
+                                    capture_output=True, timeout=300)
         self.reopen()
         return result
 

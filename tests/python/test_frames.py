@@ -146,11 +146,12 @@ class PushdownTest(HeapCase):
                    make_timestamp_ns(i * 1001) as exact from range(400000) t(i)
         """).to_arrow_table()
         self.heap.frame("trips").append(self.table)
-        self.reopen(budget_bytes=8 << 20)
+        self.reopen()
+        pa.table(self.heap.frame("trips"))
+        self.whole = self.heap.stats()["bytes_received"]
+        # A small budget allows only small replies, and what does not fit one is fetched whole.
+        self.reopen(budget_bytes=512 << 20)
         self.trips = self.heap.frame("trips")
-        self.received()
-        pa.table(self.trips)
-        self.whole = self.received()
 
     def received(self) -> int:
         before, self.so_far = getattr(self, "so_far", 0), self.heap.stats()["bytes_received"]

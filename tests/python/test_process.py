@@ -119,6 +119,46 @@ class InterruptTest(HeapCase):
         """, "stopped\n")
 
 
+class OutageTest(HeapCase):
+    def test_calls_raise_or_can_be_stopped_and_lose_nothing(self) -> None:
+        self.heap.frame("rows").append({"n": [i * 2654435761 for i in range(2_000_000)]})
+        self.heap.map("numbers", int, int)[1] = 2
+        self.check_script("""
+            import itertools, os, signal, time, pyarrow as pa
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            os.environ["FARHEAP_NAME"] = "cut-off"
+            heap = farheap.open(name, timeout=10, budget_bytes=8 << 20)
+            frame, numbers = heap.frame("rows"), heap.map("numbers", int, int)
+            with open("new-faults", "w") as rules:
+                rules.write("between=cut-off and=server-* block")
+            frame.count()
+            os.rename("new-faults", os.environ["FARHEAP_FAULTS"])
+            try:
+                for key in itertools.count():
+                    numbers.get(key)
+            except farheap.Unavailable:
+                print("unavailable")
+            for call in (frame.to_arrow, lambda: pa.table(frame)):
+                try:
+                    signal.setitimer(signal.ITIMER_REAL, 0.2)
+                    try:
+                        call()
+                    except OSError as error:
+                        assert "interrupted" in str(error), error
+                    while True:
+                        time.sleep(0.01)
+                except KeyboardInterrupt:
+                    print("stopped")
+            os.remove(os.environ["FARHEAP_FAULTS"])
+            while True:
+                try:
+                    print(frame.to_arrow().num_rows, numbers[1])
+                    break
+                except farheap.Unavailable:
+                    pass
+        """, "unavailable\nstopped\nstopped\n2000000 2\n")
+
+
 class ExitTest(HeapCase):
     def test_an_exit_saves_despite_open_streams_and_busy_threads(self) -> None:
         self.check_script("""
