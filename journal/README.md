@@ -120,6 +120,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How near to RAM can a query on the servers come? | [agents](agents.md) |
 | What may decide a CSV cell's value? | [csv-one-column-at-a-time](csv-one-column-at-a-time.md) |
 | What does CSV do in doubt, and who parses it? | [csv-doubts](csv-doubts.md) |
+| How do DuckDB's and Polars' filters reach the servers? | [python](python.md) |
 | How does a query see whole groups? | [queries-beside-groups](queries-beside-groups.md) |
 
 ## Transport and keys
@@ -178,6 +179,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How do pointers stay valid in a restored heap? | [backups](backups.md) |
 | How do two copies of a heap avoid each other's IDs? | [pointer-ids](pointer-ids.md) |
 | How is a heap copied while it serves? | [clones](clones.md) |
+| How is a live heap looked into? | [inspection](inspection.md) |
 | Why are releases up to 0.3 refused? | [old-releases](old-releases.md) |
 | What left the manual, and where did it go? | [halving-the-manual](halving-the-manual.md), with [mechanisms/](mechanisms/), [methods/](methods/) and [figures/](figures/) |
 | What does the comparison with other systems rest on? | [alternatives](alternatives.md) |

@@ -57,7 +57,7 @@ The verdicts are as of 0.6.0, unless a row says more. [A later review](limits.md
 | B7 | Old data if etcd and the leader's note are both old | open | The fix would stop small pools for an operator, and was not built. | [journal](operators-word.md) |
 | B8 | A shard is lost though a paused copy has most of it | needs a feature | It takes a read that may be stale. | [journal](ousted-copies.md) |
 | B9 | A corrupt unsaved overwrite costs the saved value | impossible | Only the dead knew which value was saved. | [bug](bugs/unchecked-substitute-is-not-waited-for.md) |
-| B10 | A lost shard takes sound data with it | open | Narrowed. Mirrors lie in partners, a sort's copy loses only its lost blocks, and `for_each_sound` reads on in a list. Tests show what is left. | [test](../tests/faults/lost_records_test.cpp) |
+| B10 | A lost shard takes sound data with it | narrowed | Mirrors lie in partners, a sort's copy loses only its lost blocks, and `for_each_sound` reads on in a list. Tests show what is left. | [test](../tests/faults/lost_records_test.cpp) |
 | B11 | `accept-loss` can tear a group on two servers | open | A test shows it, and no more was tried. | [test](../tests/runtime/group_journal_test.cpp) |
 | B12 | A server whose shards fit nowhere stops anyway | not yet examined | No fix was tried. | [journal](stopping.md) |
 | B13 | No repair without a leader | impossible | Two repairs with no one authority could disagree. | [journal](coordinator.md) |
