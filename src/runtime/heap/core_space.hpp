@@ -145,12 +145,19 @@ class CoreSpace final : public Space, public SavedContainer {
   static void save_together(std::span<WritePin* const> pins);
   /// Waits for room.
   Entry* allocate(const Allocation& wanted);
+
+  // In hit.hpp.
+  /// Enters the gate, and locks the entry that the lookup slot protects. It never waits.
+  PinTable::Pin try_lock(PinTable& pins, Entry& entry, bool counts_as_use) const;
+  /// Whether a locked entry may be changed where it lies, with nobody to ask or to show it to.
+  bool is_plain_write(const Entry& entry) const;
   void end_write(WritePin& pin) noexcept;
   /// The same for a lock that has no `WritePin`.
   void end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept;
   /// For an entry that the caller has locked.
   void tell_change_watches(const Entry& entry) noexcept;
-  /// The same, before any change.
+
+  /// For an entry that the caller has locked, before any change.
   void show_to_change_watches(const Entry& entry);
   /// It never waits.
   void keep_old_size(WritePin& pin);
@@ -224,7 +231,9 @@ class CoreSpace final : public Space, public SavedContainer {
   SpaceIndex index() const override { return index_.load(std::memory_order_acquire); }
   std::uint64_t hash(std::string_view key) const override { return Space::hash(key); }
   Counters& counters(const PinTable& pins) { return counters_.of(pins.thread().thread_number()); }
-  void count_access(const PinTable& pins) { counters_.count_access(pins.thread().thread_number()); }
+  void count_access(const PinTable& pins, std::uint64_t count = 1) {
+    counters_.count_access(pins.thread().thread_number(), count);
+  }
   ContainerStats stats() const;
   std::uint64_t dirty_bytes() const;
 
@@ -267,9 +276,17 @@ class CoreSpace final : public Space, public SavedContainer {
   template <class Key>
   ReadPin read_counted(Key key, Access access, Entry& entry, HazardSlot& hazard);
   template <class Key>
+  WritePin write_any(Key key, Access access);
+  /// For all that is not a plain write. `pinned` is what a first try gave.
+  WritePin write_surely(std::string_view key, Access access, Pinned pinned);
+  /// For an entry that has just been locked.
+  void expect_change(const Entry& entry);
+  template <class Key>
   ReadPin read_surely(Key key, Access access);
   static ReadPin make_biased_pin(const Entry& entry, std::size_t key_bytes, HazardSlot& hazard);
   ReadPin make_read_pin(PinTable& pins, Pinned pinned) const;
+  WritePin make_plain_write_pin(PinTable& pins, Pinned pinned);
+  /// It shows the entry to change watches.
   WritePin make_write_pin(PinTable& pins, Pinned pinned);
 
   /// Waits for the pacer to allow these bytes, and those that the thread has already dirtied.
@@ -293,6 +310,7 @@ class CoreSpace final : public Space, public SavedContainer {
   void wait_to_list();
   void cancel_hold(Entry& entry);
   void save_if_requested(Entry& entry);
+  void tell_change_watches_slowly(const Entry& entry) noexcept;
   /// `fresh` is null if the new size fits in place.
   void apply_resize(WritePin& pin, std::size_t value_bytes, std::string_view prefix, Entry* fresh,
                     bool is_charged);

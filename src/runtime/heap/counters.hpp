@@ -82,11 +82,11 @@ class SpaceCounters {
     const std::uint32_t mask = mask_.load(std::memory_order_acquire);
     return lanes_.load(std::memory_order_acquire)[thread & mask];
   }
-  void count_access(std::uint32_t thread) {
+  void count_access(std::uint32_t thread, std::uint64_t count = 1) {
     std::atomic<std::uint64_t>& accesses = of(thread).accesses;
-    const std::uint64_t count = accesses.load(std::memory_order_relaxed) + 1;
-    accesses.store(count, std::memory_order_relaxed);
-    if (count == kAccessesBeforeSpreading) [[unlikely]]
+    const std::uint64_t total = accesses.load(std::memory_order_relaxed) + count;
+    accesses.store(total, std::memory_order_relaxed);
+    if (total - kAccessesBeforeSpreading < count) [[unlikely]]
       spread();
   }
 

@@ -23,6 +23,8 @@ using runtime::Scheduler;
 // Loading objects all at once would stall on the processor's queue of misses, and leave hot ones
 // time to be taken back by other cores. So a visit loads the one that comes this much later.
 constexpr std::size_t kKeysLoadedAhead = 7;
+// A contended object would be gone again by then, and its holder would have had to fetch it back.
+constexpr std::size_t kContendedKeysLoadedAhead = 2;
 
 constexpr std::uint64_t first_bits(std::size_t count) {
   return count >= KeyBatch::kMostKeys ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
@@ -127,22 +129,40 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   const absl::Cleanup forget = [] { FoundKey::of_this_thread.space = nullptr; };
   const bool for_write = space_->counters(Scheduler::pins()).writes_often();
   const std::uint64_t local = ~remote_ & first_bits(count_);
+  const std::uint64_t contended = local & contended_;
   const bool local_first = order == Order::kLocalFirst;
-  std::uint64_t unloaded = local & ~first_bits(kKeysLoadedAhead) & ~contended_;
-  // All visits to a contended key come together, so that its lines come to this core only once.
-  std::uint64_t repeats = 0;
-  for (std::uint64_t bits = local_first ? local : first_bits(count_); (bits | repeats) != 0;) {
-    const bool is_repeat = repeats != 0;
-    const std::size_t i = is_repeat ? take_lowest(repeats) : take_lowest(bits);
-    if (local_first && !is_repeat && (contended_ >> i & 1) != 0) {
-      repeats = same_as(i, bits & contended_);
-      bits &= ~repeats;
+
+  // Contended keys come last, and all visits to one in a row, so that its lines come only once.
+  std::array<std::uint8_t, kMostKeys> turns;  // NOLINT(*-member-init)
+  std::size_t count = 0;
+  std::uint64_t contended_turns = contended;
+  const auto append = [&](std::uint64_t keys) {
+    while (keys != 0) turns[count++] = static_cast<std::uint8_t>(take_lowest(keys));
+  };
+  append(local_first ? local & ~contended : first_bits(count_));
+  if (local_first) {
+    contended_turns = ~first_bits(count);
+    for (std::uint64_t left = contended; left != 0;) {
+      const std::uint64_t same = same_as(static_cast<std::size_t>(std::countr_zero(left)), left);
+      append(same);
+      left &= ~same;
     }
-    if (unloaded != 0) {
-      index.whereabouts_of(places_[take_lowest(unloaded)].content).prefetch(for_write);
-    }
-    FoundKey::of_this_thread = {(local >> i & 1) != 0 ? space_ : nullptr, places_[i].slot,
-                                places_[i].content};
+    contended_turns &= first_bits(count);
+  }
+
+  const auto load = [&](std::size_t i) {
+    index.whereabouts_of(places_[i].content).prefetch(for_write);
+  };
+  std::uint64_t unloaded = local & ~contended & ~first_bits(kKeysLoadedAhead);
+  for (std::size_t turn = 0; turn < count; ++turn) {
+    if (unloaded != 0) load(take_lowest(unloaded));
+    while ((contended_turns & first_bits(turn + kContendedKeysLoadedAhead + 1)) != 0)
+      load(turns[take_lowest(contended_turns)]);
+    const std::size_t i = turns[turn];
+    FoundKey& found = FoundKey::of_this_thread;
+    found.space = (local >> i & 1) != 0 ? space_ : nullptr;
+    found.slot = places_[i].slot;
+    found.content = places_[i].content;
     visit(i);
   }
   if (!local_first || remote_ == 0) return;

@@ -12,6 +12,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/guarded_wait.hpp"
+#include "runtime/heap/hit.hpp"
 #include "runtime/heap/large_copies.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -434,29 +435,10 @@ void CoreSpace::mark_dirty(const PinTable& pins, Entry& entry) {
   count_dirty(pins, static_cast<std::int64_t>(entry.key().size() + entry.value_bytes()));
 }
 
-void CoreSpace::end_write(WritePin& pin) noexcept {
-  if (pin.kept_ != WritePin::Kept::kNothing) forget_old_value(pin);
-  end_write_in_place(*std::exchange(pin.table_, nullptr), pin.slot_, pin.changed_);
-}
-
-void CoreSpace::end_write_in_place(PinTable& pins, PinTable::Pin pin, bool changed) noexcept {
-  Entry& entry = pins.entry(pin);
-  if (changed) tell_change_watches(entry);
-  // The child of a fork saves nothing, and its parent's threads may have left any lock held.
-  if (changed && !entry.has(State::kDirty) && !heap_.is_inherited()) mark_dirty(pins, entry);
-  if (save_requests().has_any() && !heap_.is_inherited()) [[unlikely]]
-    save_if_requested(entry);
-  entry.change_locked(0, State::kWriter);
-  gate().note_changed(pins);
-  pins.end_write(pin);
-}
-
-void CoreSpace::tell_change_watches(const Entry& entry) noexcept {
-  ChangeWatches& watches = heap_.change_watches();
-  if (!watches.any() || heap_.is_inherited()) [[likely]]
-    return;
+void CoreSpace::tell_change_watches_slowly(const Entry& entry) noexcept {
+  if (heap_.is_inherited()) return;
   if (running_caller == nullptr || !running_caller->applies_group())
-    watches.note_change(hash(entry.key()));
+    heap_.change_watches().note_change(hash(entry.key()));
 }
 
 void CoreSpace::show_to_change_watches(const Entry& entry) {

@@ -12,6 +12,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/found_key.hpp"
+#include "runtime/heap/hit.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/guard_waits.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
@@ -83,8 +84,8 @@ std::string_view key_bytes(const std::uint64_t& number) {
   return pin;
 }
 
-WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
-  show_to_change_watches(*pinned.entry);
+[[gnu::always_inline]] inline WritePin CoreSpace::make_plain_write_pin(PinTable& pins,
+                                                                       Pinned pinned) {
   WritePin pin;
   pin.table_ = &pins;
   pin.space_ = this;
@@ -92,6 +93,11 @@ WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
   pin.exists_ = !pinned.entry->has(State::kAbsent);
   pin.bytes_ = {pinned.entry->value_data(), pin.exists_ ? pinned.entry->value_bytes() : 0};
   return pin;
+}
+
+WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
+  show_to_change_watches(*pinned.entry);
+  return make_plain_write_pin(pins, pinned);
 }
 
 template <class Key>
@@ -106,16 +112,15 @@ template <class Key>
 }
 
 // The usual case of a write. Any other comes back as busy.
+template <class Key>
 [[gnu::always_inline]] static inline PinTable::Pin try_write_likely(const CoreSpace& space,
                                                                     const Index& index,
-                                                                    PinTable& pins,
-                                                                    std::string_view key,
+                                                                    PinTable& pins, const Key& key,
                                                                     Access access, Entry*& entry) {
   PinTable::Pin pin = PinTable::kBusy;
   entry = protect_likely(space, index, key, pins.lookup_slot());
-  if (entry != nullptr && entry->is(space.index(), key) && space.gate().try_enter_to_pin(pins))
-      [[likely]]
-    pin = pins.try_write(*entry, access == Access::kNormal, false);
+  if (entry != nullptr && entry->is(space.index(), key_bytes(key))) [[likely]]
+    pin = space.try_lock(pins, *entry, access == Access::kNormal);
   pins.lookup_slot().store(nullptr, std::memory_order_release);
   return pin;
 }
@@ -176,25 +181,41 @@ template <class Key>
   return read_any(number, access);
 }
 
-[[gnu::flatten]] WritePin CoreSpace::write(std::string_view key, Access access) {
+[[gnu::always_inline]] inline void CoreSpace::expect_change(const Entry& entry) {
+  store_.dirty.prefetch_if(!entry.has(State::kDirty), entry);
+  // It was fetched for this write. The thread's next miss pays, so that no local access waits.
+  if (engine_.paces_writes() && !entry.has(State::kDirty | State::kUses)) [[unlikely]]
+    WritePacer::spend(entry.bytes());
+}
+
+template <class Key>
+[[gnu::always_inline]] inline WritePin CoreSpace::write_any(Key key, Access access) {
   check_open();
   PinTable& pins = Scheduler::pins();
   pins.check_outside_group();
   count_access(pins);
   counters(pins).count_write();
+  Pinned pinned{};
+  pinned.pin = try_write_likely(*this, store_.index, pins, key, access, pinned.entry);
+  if (pinned.pin >= kMissing || !is_plain_write(*pinned.entry) || watch_.is_on()) [[unlikely]]
+    return write_surely(key_bytes(key), access, pinned);
+  expect_change(*pinned.entry);
+  return make_plain_write_pin(pins, pinned);
+}
+
+[[gnu::flatten]] WritePin CoreSpace::write(std::string_view key, Access access) {
+  if (key.size() != sizeof(std::uint64_t)) return write_any(key, access);
+  return write_any(Stored<std::uint64_t>::load(key), access);
+}
+
+[[gnu::noinline]] WritePin CoreSpace::write_surely(std::string_view key, Access access,
+                                                   Pinned pinned) {
+  PinTable& pins = Scheduler::pins();
   const auto fetch = [&] {
     return pin_fetched(pins, {key, hash(key), access == Access::kNormal, true}, access);
   };
-  Pinned pinned{};
-  pinned.pin = try_write_likely(*this, store_.index, pins, key, access, pinned.entry);
-  if (pinned.pin >= kMissing) [[unlikely]]
-    pinned = fetch();
-  if (!pinned.entry->has(State::kDirty)) {
-    store_.dirty.prefetch(*pinned.entry);
-    // It was fetched for this write. The thread's next miss pays, so that no local access waits.
-    if (!pinned.entry->has(State::kUses) && engine_.paces_writes()) [[unlikely]]
-      WritePacer::spend(pinned.entry->bytes());
-  }
+  if (pinned.pin >= kMissing) pinned = fetch();
+  expect_change(*pinned.entry);
   WritePin pin = make_write_pin(pins, pinned);
   for (int waits = 0; must_move(pins, pins.entry(pin.slot_)); ++waits) [[unlikely]] {
     // There may be room for a large object, though never for a second copy to move it to.

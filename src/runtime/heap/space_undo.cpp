@@ -76,12 +76,6 @@ bool CoreSpace::try_copy_old_value(const WritePin& pin, OldValue& old) {
   return old.has_bytes = true;
 }
 
-void CoreSpace::forget_old_value(WritePin& pin) {
-  if (pin.kept_ == WritePin::Kept::kNothing) return;
-  pin.kept_ = WritePin::Kept::kNothing;
-  if (OldValue* old = pin.table_->old_value(pin.slot_)) old->clear();
-}
-
 void CoreSpace::save_earlier_write(PinTable& pins, PinTable::Pin slot) {
   Entry& entry = pins.entry(slot);
   const std::string_view key = entry.key();

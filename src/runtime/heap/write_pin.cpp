@@ -2,6 +2,7 @@
 #include "farheap/errors.hpp"
 #include "farheap/pin.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/heap/hit.hpp"
 #include "runtime/heap/write_visit.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
 
@@ -52,7 +53,7 @@ void WritePin::copy_old_value() {
   space_->keep_old_value(*this);
 }
 
-void WritePin::begin_undoable_change() {
+[[gnu::flatten]] void WritePin::begin_undoable_change() {
   if (table_ == nullptr) return;
   const PinCall call(*this);
   is_guard_ = true;

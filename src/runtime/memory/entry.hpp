@@ -63,8 +63,10 @@ struct State {
   static constexpr std::uint32_t kReaderWaits = 4 * kStreakUnit;
 
   static constexpr std::uint32_t after_use(std::uint32_t state) {
-    if ((state & kFresh) != 0) return state & ~kFresh;
-    return (state & kUses) == kUses ? state : state + kUseUnit;
+    // Neither test can be predicted, so neither is a branch.
+    constexpr std::uint32_t kNeitherFreshNorFull = 0b0001'0101'0101'0101;
+    const std::uint32_t counts = kNeitherFreshNorFull >> ((state & (kFresh | kUses)) / kFresh) & 1;
+    return (state & ~kFresh) + (counts * kUseUnit);
   }
 };
 
@@ -77,8 +79,21 @@ struct Whereabouts {
   /// Past this, the processor's own prefetcher has caught on.
   static constexpr std::uint32_t kMostBytes = 12 * kCacheLineBytes;
 
-  void prefetch(bool for_write) const {
-    prefetch_bytes(reinterpret_cast<const char*>(entry), bytes, for_write);
+  /// Lengths cannot be predicted, so the first lines cost no branch.
+  [[gnu::always_inline]] void prefetch(bool for_write) const {
+    constexpr std::size_t kSureLines = 6;
+    const char* const start = reinterpret_cast<const char*>(entry);
+    const std::size_t last = bytes - 1;
+    const auto each_line = [&](auto load) {
+      for (std::size_t i = 0; i < kSureLines; ++i)
+        load(start + std::min(i * kCacheLineBytes, last));
+      for (std::size_t at = kSureLines * kCacheLineBytes; at < last + kCacheLineBytes;
+           at += kCacheLineBytes) {
+        load(start + std::min(at, last));
+      }
+    };
+    for_write ? each_line([](const char* line) { prefetch_for_write(line); })
+              : each_line([](const char* line) { prefetch_for_read(line); });
   }
 
   const Entry* entry = nullptr;

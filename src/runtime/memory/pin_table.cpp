@@ -8,45 +8,31 @@
 
 namespace farheap::runtime {
 
-PinTable::Pin PinTable::remember(Entry& entry, bool write) {
-  if (used_ == places_.size() && holes_.empty()) [[unlikely]]
-    make_place();
-  Pin pin = used_;
-  if (holes_.empty()) {
-    ++used_;
-  } else {
-    pin = holes_.back();
-    holes_.pop_back();
+PinTable::Pin PinTable::take_further_place() {
+  if (used_ == places_.size() && holes_.empty()) [[unlikely]] {
+    const std::lock_guard lock(lock_);
+    holes_.swap(ended_by_visitors_);
+    if (holes_.empty()) {
+      places_.resize(2 * places_.size());
+      old_values_.resize(places_.size());
+    }
   }
-  Held& held = place(pin);
-  held.write = write;
-  held.changed = held.in_callback = false;
-  held.fate = Fate::kOpen;
-  held.set(&entry);
+  if (holes_.empty()) return used_++;
+  const Pin pin = holes_.back();
+  holes_.pop_back();
   return pin;
 }
 
-[[gnu::noinline]] void PinTable::make_place() {
-  const std::lock_guard lock(lock_);
-  holes_.swap(ended_by_visitors_);
-  if (!holes_.empty()) return;
-  places_.resize(std::max<std::size_t>(4, 2 * places_.size()));
-  old_values_.resize(places_.size());
+void PinTable::free_one_of_several(Pin pin) {
+  if (pin + 1 != used_) return holes_.push_back(pin);
+  if (holes_.size() == --used_) {
+    used_ = 0;
+    holes_.clear();
+  }
 }
 
-// The write that ends a bias takes a cache line from every thread. So the more threads there are,
-// the fewer reads count toward one.
-std::uint32_t PinTable::draw_streak_step() {
-  constexpr std::uint32_t kGoldenRatio = 0x9E3779B9;
-  constexpr std::uint32_t kMostThreads = 64;
-  const std::uint64_t others = std::min(ThreadHazards::count(), kMostThreads) - 1;
-  return (streak_draw_ += kGoldenRatio) * others >> 32 == 0 ? State::kStreakUnit : 0;
-}
-
-PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
+PinTable::Pin PinTable::try_read_among_others(Entry& entry, bool counts_as_use) {
   std::uint32_t state = entry.state.load();
-  const std::uint32_t streak_step = draw_streak_step();
-  std::uint32_t next = 0;
   do {
     if ((state & State::kDead) != 0) return kBusy;
     if ((state & State::kWriter) != 0) return is_writing(entry) ? kOwnWrite : kBusy;
@@ -55,18 +41,11 @@ PinTable::Pin PinTable::try_read(Entry& entry, bool counts_as_use) {
     if ((state & State::kReaders) == State::kReaders) {
       return count_held(entry, false) == State::kReaders ? kDeadlock : kBusy;
     }
-    next = state + 1;
-    if (counts_as_use) {
-      next = State::after_use(next);
-      next = (next & State::kStreak) == State::kStreak ? next | State::kBiased : next + streak_step;
-    } else {
-      next &= ~State::kFresh;
-    }
-  } while (!entry.state.compare_exchange_weak(state, next));
+  } while (!entry.state.compare_exchange_weak(state, with_reader(state, counts_as_use)));
   return remember(entry, false);
 }
 
-PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist) {
+PinTable::Pin PinTable::try_write_among_others(Entry& entry, bool counts_as_use, bool insist) {
   std::uint32_t state = entry.state.load();
   while (true) {
     if ((state & State::kDead) != 0) return kBusy;
@@ -88,10 +67,9 @@ PinTable::Pin PinTable::try_write(Entry& entry, bool counts_as_use, bool insist)
     return kBusy;
   }
   upgrading_ = nullptr;
-  state = (state | State::kWriter) & ~(State::kWanted | State::kUpgrading | State::kStreak);
   // The caller's own biased pins must stay visible to later writers.
   if ((state & State::kBiased) != 0 && !is_reading(entry)) state &= ~State::kBiased;
-  entry.state.store(counts_as_use ? State::after_use(state) : state, std::memory_order_relaxed);
+  entry.state.store(with_writer(state, counts_as_use), std::memory_order_relaxed);
   return adopt_write(entry);
 }
 

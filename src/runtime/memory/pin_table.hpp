@@ -10,7 +10,9 @@
 // `fork` and `exit` cannot tell which thread has a guard now, so they go through every table.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -78,7 +80,16 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     return pinned;
   }
   /// Pins the entry that one of the thread's slots protects.
-  Pin try_read(Entry& entry, bool counts_as_use);
+  [[gnu::always_inline]] Pin try_read(Entry& entry, bool counts_as_use) {
+    constexpr std::uint32_t kManyReaders = (State::kReaders + 1) / 2;
+    constexpr std::uint32_t kRare = State::kWriter | State::kWanted | State::kDead | kManyReaders;
+    std::uint32_t state = entry.state.load();
+    if ((state & kRare) != 0 ||
+        !entry.state.compare_exchange_weak(state, with_reader(state, counts_as_use))) [[unlikely]] {
+      return try_read_among_others(entry, counts_as_use);
+    }
+    return remember(entry, false);
+  }
   /// Records a counted read pin that the caller already has.
   Pin adopt_read(Entry& entry) { return remember(entry, false); }
   void end_read(Pin pin) {
@@ -88,7 +99,17 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
 
   /// Locks the entry that the lookup slot protects. `insist` holds off new readers if it is busy.
   /// If the caller `has_readers_of` it, it must move or unlock it before it waits for anything.
-  Pin try_write(Entry& entry, bool counts_as_use, bool insist);
+  [[gnu::always_inline]] Pin try_write(Entry& entry, bool counts_as_use, bool insist) {
+    constexpr std::uint32_t kRare =
+        State::kReaders | State::kWriter | State::kBiased | State::kDead;
+    std::uint32_t state = entry.state.load();
+    if ((state & kRare) != 0 ||
+        !entry.state.compare_exchange_weak(state, with_writer(state, counts_as_use))) [[unlikely]] {
+      return try_write_among_others(entry, counts_as_use, insist);
+    }
+    upgrading_ = nullptr;
+    return adopt_write(entry);
+  }
   /// For a writer that stops insisting.
   void forget_upgrade() { upgrading_ = nullptr; }
   /// Records a write lock that the caller already has, and whose gate it has just entered.
@@ -212,7 +233,10 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     ActionList last;
   };
 
-  PinTable(ThreadHazards& thread, std::uint64_t serial) : thread_(thread), serial_(serial) {}
+  static constexpr std::size_t kFirstPlaces = 4;
+
+  PinTable(ThreadHazards& thread, std::uint64_t serial)
+      : thread_(thread), places_(kFirstPlaces), old_values_(kFirstPlaces), serial_(serial) {}
   void add_to_list();
   void wait_for_onlooker() const;
 
@@ -226,7 +250,27 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   bool others_hold_biased(const Entry& entry) const;
   bool others_read(const Entry& entry, std::uint32_t state) const;
   std::uint32_t count_held(const Entry& entry, bool write) const;
-  std::uint32_t draw_streak_step();
+  Pin try_read_among_others(Entry& entry, bool counts_as_use);
+  Pin try_write_among_others(Entry& entry, bool counts_as_use, bool insist);
+  // The write that ends a bias takes a cache line from every thread. So the more threads there are,
+  // the fewer reads count toward one.
+  std::uint32_t draw_streak_step() {
+    constexpr std::uint32_t kGoldenRatio = 0x9E3779B9;
+    constexpr std::uint32_t kMostThreads = 64;
+    const std::uint64_t others = std::min(ThreadHazards::count(), kMostThreads) - 1;
+    const bool counts = (streak_draw_ += kGoldenRatio) * others >> 32 == 0;
+    return static_cast<std::uint32_t>(counts) * State::kStreakUnit;
+  }
+  std::uint32_t with_reader(std::uint32_t state, bool counts_as_use) {
+    if (!counts_as_use) return (state + 1) & ~State::kFresh;
+    const std::uint32_t next = State::after_use(state + 1);
+    return (state & State::kStreak) == State::kStreak ? next | State::kBiased
+                                                      : next + draw_streak_step();
+  }
+  static std::uint32_t with_writer(std::uint32_t state, bool counts_as_use) {
+    state = (state | State::kWriter) & ~(State::kWanted | State::kUpgrading | State::kStreak);
+    return counts_as_use ? State::after_use(state) : state;
+  }
 
   void defer(ActionList Actions::* list, std::function<void()> action);
   void run_due_actions() override;
@@ -238,16 +282,22 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// Returns the table, if that is to end once it is unlocked.
   [[nodiscard]] std::shared_ptr<PinTable> note_ended_by_visitor(Pin pin);
 
-  Pin remember(Entry& entry, bool write);
-  void make_place();
-  void forget(Pin pin) {
-    place(pin).set(nullptr);
-    if (pin + 1 != used_) return holes_.push_back(pin);
-    if (holes_.size() == --used_) {
-      used_ = 0;
-      holes_.clear();
-    }
+  // A holder seldom has two pins, and with none there are no holes.
+  [[gnu::always_inline]] Pin remember(Entry& entry, bool write) {
+    const Pin pin = __builtin_expect(used_, 0) == 0 ? used_++ : take_further_place();
+    Held& held = place(pin);
+    held.write = write;
+    held.changed = held.in_callback = false;
+    held.fate = Fate::kOpen;
+    held.set(&entry);
+    return pin;
   }
+  [[gnu::always_inline]] void forget(Pin pin) {
+    place(pin).set(nullptr);
+    __builtin_expect(used_, 1) == 1 ? void(used_ = 0) : free_one_of_several(pin);
+  }
+  Pin take_further_place();
+  void free_one_of_several(Pin pin);
 
   /// How many threads are in `look_at_guards`.
   alignas(kCacheLineBytes) static std::atomic<std::uint32_t> onlookers_;

@@ -9,6 +9,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
+#include "runtime/heap/hit.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/abandoned_pins.hpp"
@@ -22,6 +23,9 @@ namespace {
 constexpr std::uint32_t kMostLinesCollected = 32;
 // Loads that are started together overlap their page walks too, which locked instructions prevent.
 constexpr std::size_t kObjectsLoadedTogether = 64;
+// That is only their first lines. Some processors drop prefetches once about twenty are under way,
+// so a visit loads the rest of the object that comes this much later.
+constexpr std::size_t kObjectsLoadedAhead = 6;
 
 std::uint64_t note_for(std::exception_ptr error) {
   return reinterpret_cast<std::uintptr_t>(new std::exception_ptr(std::move(error)));
@@ -33,6 +37,7 @@ Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
                  const detail::VisitorCalls& calls, ThreadHazards& thread)
     : space_(space),
       index_(space.heap().engine().store().index),
+      dirty_(space.heap().engine().store().dirty),
       circle_(membership.circle()),
       own_(membership.index()),
       calls_(calls),
@@ -128,19 +133,9 @@ void Errands::send_outcomes() {
 }
 
 [[gnu::always_inline]] inline void Errands::load(const Found& found) const {
-  // The first lines cost no branch.
-  constexpr std::size_t kSureLines = 6;
   const Whereabouts object = index_.whereabouts_of(found.content);
-  const char* const start = reinterpret_cast<const char*>(object.entry);
-  const std::size_t last = object.bytes - 1;
-  space_.heap().engine().store().dirty.prefetch_if(found.errand->writes, *object.entry);
-  for (std::size_t i = 1; i < kSureLines; ++i) {
-    prefetch_for_write(start + std::min(i * kCacheLineBytes, last));
-  }
-  for (std::size_t at = kSureLines * kCacheLineBytes; at < last + kCacheLineBytes;
-       at += kCacheLineBytes) {
-    prefetch_for_write(start + std::min(at, last));
-  }
+  dirty_.prefetch_if(found.errand->writes, *object.entry);
+  object.prefetch(true);
 }
 
 std::size_t Errands::sort_out() {
@@ -186,7 +181,7 @@ std::size_t Errands::sort_out() {
         std::span(hits_).subspan(loaded, std::min(hits - loaded, kObjectsLoadedTogether));
     for (const Found& found : some) prefetch_for_write(index_.entry_of(found.content));
     for (const Found& found : some) hint(*found.errand);
-    for (const Found& found : some) load(found);
+    for (const Found& found : some.first(std::min(kObjectsLoadedAhead, some.size()))) load(found);
     loaded += some.size();
   };
   for (Errand* errand : misses) {
@@ -205,8 +200,10 @@ std::size_t Errands::sort_out() {
   if (parked_.has_readings()) run_readings();
   for (; next < hits; ++next) {
     if (next == loaded) load_more();
+    if (next + kObjectsLoadedAhead < loaded) load(hits_[next + kObjectsLoadedAhead]);
     worked |= run(hits_[next], turn);
   }
+  space_.count_access(*pins_, std::exchange(accesses_, 0));
   space_.heap().check_own_process();  // A visitor may have forked.
   send_outcomes();
   ready_.clear();
@@ -229,45 +226,76 @@ std::size_t Errands::sort_out() {
   }
   if (found.slot->load() != found.content || !entry->is(space_.index(), errand.key()))
       [[unlikely]] {
-    entry = index_.protect(errand.hash, space_.index(), errand.key(), hazard);
+    entry = find_again(errand, turn);
+    if (entry == nullptr) return true;
   }
-  PinTable::Pin pin = PinTable::kBusy;
-  if (entry != nullptr) [[likely]] {
-    if (!errand.writes) {
-      pin = pins_->try_read(*entry, true);
-    } else if (space_.gate().try_enter_to_pin(*pins_)) {
-      pin = pins_->try_write(*entry, true, false);
-      if (space_.has_frozen_keys() && PinTable::is_pin(pin)) [[unlikely]]
-        space_.end_write_in_place(*pins_, std::exchange(pin, PinTable::kBusy), false);
-    }
-  }
+  return errand.writes ? try_update(errand, *entry, hazard) : try_read(errand, *entry, hazard);
+}
+
+[[gnu::noinline]] Entry* Errands::find_again(Errand& errand, const Turn& turn) {
+  HazardSlot& hazard = pins_->lookup_slot();
+  if (Entry* entry = index_.protect(errand.hash, space_.index(), errand.key(), hazard))
+    return entry;
   hazard.store(nullptr, std::memory_order_release);
-  if (entry == nullptr) [[unlikely]] {
-    if (!errand.has_long_key()) errand.let_go();
-    want(errand);
-    parked_.start_fetches(turn);
-    return true;
-  }
-  if (!PinTable::is_pin(pin)) [[unlikely]] {
-    errand.let_go();
-    put_off_.push_back(errand);
-    return false;
-  }
-  if (errand.writes) space_.show_to_change_watches(*entry);
-  const VisitStage stage = visit(errand, *entry);
-  errand.writes ? space_.end_write_in_place(*pins_, pin, stage == VisitStage::kVisited)
-                : pins_->end_read(pin);
+  if (!errand.has_long_key()) errand.let_go();
+  want(errand);
+  parked_.start_fetches(turn);
+  return nullptr;
+}
+
+[[gnu::noinline]] bool Errands::put_off(const Errand& errand) {
+  errand.let_go();
+  put_off_.push_back(errand);
+  return false;
+}
+
+[[gnu::always_inline]] inline bool Errands::try_read(Errand& errand, Entry& entry,
+                                                     HazardSlot& hazard) {
+  PinTable& pins = *pins_;
+  const PinTable::Pin pin = pins.try_read(entry, true);
+  hazard.store(nullptr, std::memory_order_release);
+  if (!PinTable::is_pin(pin)) [[unlikely]]
+    return put_off(errand);
+  const VisitStage stage = visit(errand, entry, false);
+  pins.end_read(pin);
   end(errand, stage);
   return true;
 }
 
-[[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry) {
-  if (entry.has(State::kBorrowed) && errand.writes) return VisitStage::kReturned;
-  space_.count_access(*pins_);
-  if (entry.has(State::kAbsent)) return VisitStage::kAbsent;
+[[gnu::always_inline]] inline bool Errands::try_update(Errand& errand, Entry& entry,
+                                                       HazardSlot& hazard) {
+  PinTable& pins = *pins_;
+  const PinTable::Pin pin = space_.try_lock(pins, entry, true);
+  hazard.store(nullptr, std::memory_order_release);
+  if (!PinTable::is_pin(pin)) [[unlikely]]
+    return put_off(errand);
+  if (!space_.is_plain_write(entry)) [[unlikely]] {
+    const bool is_frozen = space_.has_frozen_keys();
+    if (is_frozen || entry.has(State::kBorrowed)) return give_up_update(errand, pin, is_frozen);
+    space_.show_to_change_watches(entry);
+  }
+  const VisitStage stage = visit(errand, entry, true);
+  space_.end_write_in_place(pins, pin, stage == VisitStage::kVisited);
+  end(errand, stage);
+  return true;
+}
+
+[[gnu::noinline]] bool Errands::give_up_update(const Errand& errand, std::uint32_t pin,
+                                               bool may_pass) {
+  space_.end_write_in_place(*pins_, pin, false);
+  if (may_pass) return put_off(errand);
+  end(errand, VisitStage::kReturned);
+  return true;
+}
+
+[[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry, bool writes) {
+  ++accesses_;
+  if (entry.has(State::kAbsent)) [[unlikely]]
+    return VisitStage::kAbsent;
   try {
+    const std::string_view value = entry.value();
     call_visitor(calls_, circle_.visitor_of(errand.from), entry.key(),
-                 {entry.value_data(), entry.value_bytes()}, errand.writes, errand.note, old_value_);
+                 {const_cast<char*>(value.data()), value.size()}, writes, errand.note, old_value_);
     return VisitStage::kVisited;
   } catch (...) {
     errand.note = note_for(std::current_exception());
@@ -290,7 +318,7 @@ void Errands::want(Errand& errand) {
 [[gnu::noinline]] void Errands::run_readings() {
   while (ParkedVisits::Reading* const reading = parked_.begin_reading(put_off_)) {
     Errand& errand = reading->errand;
-    space_.count_access(*pins_);
+    ++accesses_;
     VisitStage stage = VisitStage::kVisited;
     try {
       call_visitor(calls_, circle_.visitor_of(errand.from), reading->key,

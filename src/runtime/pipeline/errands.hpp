@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "farheap/detail/pipeline_core.hpp"
+#include "runtime/memory/dirty_map.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/partitions/turn.hpp"
 #include "runtime/pipeline/circle.hpp"
@@ -59,7 +60,16 @@ class Errands {
   /// Fills `hits_` and `misses_`, and returns how many hit.
   std::size_t sort_out();
   bool run(const Found& found, const Turn& turn);
-  VisitStage visit(Errand& errand, Entry& entry);
+  /// The next five take a claimed visit. This one protects its entry, or else starts its fetch.
+  Entry* find_again(Errand& errand, const Turn& turn);
+  /// These two clear the slot that protects the entry. False if the visit is put off.
+  bool try_read(Errand& errand, Entry& entry, HazardSlot& hazard);
+  bool try_update(Errand& errand, Entry& entry, HazardSlot& hazard);
+  /// Ends the pin. The visit is put off if what is in its way `may_pass`, and is otherwise
+  /// returned.
+  bool give_up_update(const Errand& errand, std::uint32_t pin, bool may_pass);
+  bool put_off(const Errand& errand);
+  VisitStage visit(Errand& errand, Entry& entry, bool writes);
   /// For the one whose visitor has called `exit`.
   void abandon(Errand& errand);
   void end(const Errand& errand, VisitStage stage);
@@ -70,6 +80,7 @@ class Errands {
 
   CoreSpace& space_;
   const Index& index_;
+  const DirtyMap& dirty_;
   Circle& circle_;
   const MemberIndex own_;
   const detail::VisitorCalls& calls_;
@@ -86,6 +97,8 @@ class Errands {
   /// A bit for each member that has some.
   std::uint64_t outcomes_for_ = 0;
   std::string old_value_;
+  /// Those of this turn.
+  std::uint64_t accesses_ = 0;
 };
 
 }  // namespace farheap::runtime
