@@ -79,21 +79,17 @@ struct Whereabouts {
   /// Past this, the processor's own prefetcher has caught on.
   static constexpr std::uint32_t kMostBytes = 12 * kCacheLineBytes;
 
-  /// Lengths cannot be predicted, so the first lines cost no branch.
+  /// Lengths cannot be predicted, so most are covered in a fixed number of steps, with no branch.
   [[gnu::always_inline]] void prefetch(bool for_write) const {
-    constexpr std::size_t kSureLines = 6;
+    constexpr std::size_t kSteps = 8;
     const char* const start = reinterpret_cast<const char*>(entry);
-    const std::size_t last = bytes - 1;
-    const auto each_line = [&](auto load) {
-      for (std::size_t i = 0; i < kSureLines; ++i)
-        load(start + std::min(i * kCacheLineBytes, last));
-      for (std::size_t at = kSureLines * kCacheLineBytes; at < last + kCacheLineBytes;
-           at += kCacheLineBytes) {
-        load(start + std::min(at, last));
-      }
+    if (bytes > kSteps * kCacheLineBytes) return prefetch_bytes(start, bytes, for_write);
+    const auto each_step = [&](auto load) {
+      for (std::size_t i = 0; i < kSteps; ++i) load(start + (i * (bytes / kSteps)));
+      load(start + bytes - 1);
     };
-    for_write ? each_line([](const char* line) { prefetch_for_write(line); })
-              : each_line([](const char* line) { prefetch_for_read(line); });
+    for_write ? each_step([](const char* line) { prefetch_for_write(line); })
+              : each_step([](const char* line) { prefetch_for_read(line); });
   }
 
   const Entry* entry = nullptr;

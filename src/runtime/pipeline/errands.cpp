@@ -1,6 +1,7 @@
 #include "runtime/pipeline/errands.hpp"
 
 #include <algorithm>
+#include <array>
 #include <exception>
 #include <span>
 #include <utility>
@@ -101,10 +102,9 @@ void Errands::expect_more() const {
 
 [[gnu::always_inline]] inline void Errands::end(const Errand& errand, VisitStage stage) {
   errand.receipt->release(errand.number, stage, errand.note);
-  Outcome& outcome = outcomes_[errand.from].emplace_back();
-  outcome.note = errand.note;
-  outcome.label = {static_cast<std::uint16_t>(errand.number % OutcomeLine::kNumbers),
-                   static_cast<std::uint16_t>(stage == VisitStage::kVisited)};
+  const OutcomeLine::Label label{static_cast<std::uint16_t>(errand.number % OutcomeLine::kNumbers),
+                                 static_cast<std::uint16_t>(stage == VisitStage::kVisited)};
+  outcomes_[errand.from].emplace_back(errand.note, label);
   outcomes_for_ |= only_bit(errand.from);
 }
 
@@ -132,37 +132,33 @@ void Errands::send_outcomes() {
   });
 }
 
-[[gnu::always_inline]] inline void Errands::load(const Found& found) const {
-  const Whereabouts object = index_.whereabouts_of(found.content);
-  dirty_.prefetch_if(found.errand->writes, *object.entry);
-  object.prefetch(true);
-}
-
 std::size_t Errands::sort_out() {
   if (hits_.size() <= ready_.size()) {
     hits_.resize(2 * ready_.size());
     misses_.resize(2 * ready_.size());
   }
-  std::size_t hits = 0;
-  std::size_t misses = 0;
+  const Index& index = index_;
+  Found* hit = hits_.data();
+  Errand** miss = misses_.data();
   for (Errand& errand : ready_) {
-    const Index::Slot& slot = Index::likeliest_in(index_.home_of(errand.hash), errand.hash);
-    hits_[hits] = {&errand, &slot, slot.load(std::memory_order_relaxed)};
-    misses_[misses] = &errand;
-    const bool is_hit = Index::is_entry_for(hits_[hits].content, errand.hash);
-    hits += static_cast<std::size_t>(is_hit);
-    misses += static_cast<std::size_t>(!is_hit);
+    const std::uint64_t hash = errand.hash;
+    const Index::Slot& slot = Index::likeliest_in(index.home_of(hash), hash);
+    const std::uint64_t content = slot.load(std::memory_order_relaxed);
+    *hit = {&errand, &slot, content};
+    *miss = &errand;
+    const auto is_hit = static_cast<std::size_t>(Index::is_entry_for(content, hash));
+    hit += is_hit;
+    miss += 1 - is_hit;
   }
-  return hits;
+  return static_cast<std::size_t>(hit - hits_.data());
 }
 
-[[gnu::flatten]] bool Errands::serve(const Turn& turn) {
+bool Errands::serve(const Turn& turn) {
   if (ready_.empty() && !parked_.has_readings()) return false;
-  std::size_t next = 0;
-  const auto abandon_running = [&] {
+  const auto abandon_running = [this] {
     ParkedVisits::Reading* const reading = parked_.reading();
     if (reading != nullptr) parked_.end_reading();
-    abandon(reading != nullptr ? reading->errand : *hits_[next].errand);
+    abandon(reading != nullptr ? reading->errand : *running_);
   };
   const OnAbandon on_exit(abandon_running);
   bool worked = parked_.has_readings();
@@ -175,15 +171,6 @@ std::size_t Errands::sort_out() {
     prefetch_for_write(&home);
     prefetch_for_read(&home + (home.spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
   }
-  std::size_t loaded = 0;
-  const auto load_more = [&] {
-    const std::span some =
-        std::span(hits_).subspan(loaded, std::min(hits - loaded, kObjectsLoadedTogether));
-    for (const Found& found : some) prefetch_for_write(index_.entry_of(found.content));
-    for (const Found& found : some) hint(*found.errand);
-    for (const Found& found : some.first(std::min(kObjectsLoadedAhead, some.size()))) load(found);
-    loaded += some.size();
-  };
   for (Errand* errand : misses) {
     const Index::Slot* slot = index_.likely_slot(errand->hash);
     const std::uint64_t content = slot != nullptr ? slot->load(std::memory_order_relaxed) : 0;
@@ -196,13 +183,14 @@ std::size_t Errands::sort_out() {
   }
   parked_.start_fetches(turn);
   worked |= !misses.empty();
-  load_more();
-  if (parked_.has_readings()) run_readings();
-  for (; next < hits; ++next) {
-    if (next == loaded) load_more();
-    if (next + kObjectsLoadedAhead < loaded) load(hits_[next + kObjectsLoadedAhead]);
-    worked |= run(hits_[next], turn);
-  }
+  std::span<const Found> left(hits_.data(), hits);
+  do {
+    const std::span some = left.first(std::min(left.size(), kObjectsLoadedTogether));
+    start_loading(some);
+    if (parked_.has_readings()) run_readings();
+    worked |= run_all(some, turn);
+    left = left.subspan(some.size());
+  } while (!left.empty());
   space_.count_access(*pins_, std::exchange(accesses_, 0));
   space_.heap().check_own_process();  // A visitor may have forked.
   send_outcomes();
@@ -211,25 +199,75 @@ std::size_t Errands::sort_out() {
   return worked;
 }
 
+[[gnu::flatten]] void Errands::start_loading(std::span<const Found> hits) const {
+  const Index& index = index_;
+  std::array<const Entry*, kObjectsLoadedTogether> written;  // NOLINT(*-member-init)
+  std::size_t writes = 0;
+  for (const Found& found : hits) {
+    written[writes] = index.entry_of(found.content);
+    prefetch_for_write(written[writes]);
+    writes += static_cast<std::size_t>(found.errand->writes);
+  }
+  for (const Entry* entry : std::span(written).first(writes)) dirty_.prefetch(*entry);
+  for (const Found& found : hits) hint(*found.errand);
+  for (const Found& found : hits.first(std::min(kObjectsLoadedAhead, hits.size())))
+    index.whereabouts_of(found.content).prefetch(true);
+}
+
+[[gnu::flatten]] bool Errands::run_all(std::span<const Found> hits, const Turn& turn) {
+  bool worked = false;
+  const Found* const end = hits.data() + hits.size();
+  const Found* unloaded = hits.data() + std::min(kObjectsLoadedAhead, hits.size());
+  for (const Found& found : hits) {
+    if (unloaded != end) index_.whereabouts_of(unloaded++->content).prefetch(true);
+    // This branch cannot be predicted, and costs least ahead of the locked instructions.
+    worked |= found.errand->writes ? run<true>(found, turn) : run<false>(found, turn);
+  }
+  return worked;
+}
+
+template <bool kWrites>
 [[gnu::always_inline]] inline bool Errands::run(const Found& found, const Turn& turn) {
   Errand& errand = *found.errand;
   if (!errand.has_turn()) [[unlikely]] {
     if (errand.receipt->is_queued(errand.number)) put_off_.push_back(errand);
     return false;
   }
-  HazardSlot& hazard = pins_->lookup_slot();
+  PinTable& pins = *pins_;
+  HazardSlot& hazard = pins.lookup_slot();
   Entry* entry = index_.entry_of(found.content);
   hazard.store(entry, std::memory_order_release);  // The claim is its fence.
   if (!errand.try_claim()) [[unlikely]] {
     hazard.store(nullptr, std::memory_order_release);
     return false;
   }
-  if (found.slot->load() != found.content || !entry->is(space_.index(), errand.key()))
-      [[unlikely]] {
+  if (found.slot->load() != found.content || !is_entry_of(errand, *entry)) [[unlikely]] {
     entry = find_again(errand, turn);
     if (entry == nullptr) return true;
   }
-  return errand.writes ? try_update(errand, *entry, hazard) : try_read(errand, *entry, hazard);
+  const PinTable::Pin pin =
+      kWrites ? space_.try_lock(pins, *entry, true) : pins.try_read(*entry, true);
+  hazard.store(nullptr, std::memory_order_release);
+  if (!PinTable::is_pin(pin)) [[unlikely]]
+    return put_off(errand);
+  if (kWrites && !space_.is_plain_write(*entry)) [[unlikely]] {
+    const bool is_frozen = space_.has_frozen_keys();
+    if (is_frozen || entry->has(State::kBorrowed)) return give_up_update(errand, pin, is_frozen);
+    space_.show_to_change_watches(*entry);
+  }
+  running_ = &errand;
+  const VisitStage stage = visit(errand, *entry, kWrites);
+  kWrites ? space_.end_write_in_place(pins, pin, stage == VisitStage::kVisited)
+          : pins.end_read(pin);
+  end(errand, stage);
+  return true;
+}
+
+// With the usual length known, comparing comes to a few instructions.
+[[gnu::always_inline]] inline bool Errands::is_entry_of(const Errand& errand,
+                                                        const Entry& entry) const {
+  if (errand.key_bytes != VisitLine::kShortKeyBytes) return entry.is(space_.index(), errand.key());
+  return entry.is(space_.index(), {errand.key().data(), VisitLine::kShortKeyBytes});
 }
 
 [[gnu::noinline]] Entry* Errands::find_again(Errand& errand, const Turn& turn) {
@@ -247,37 +285,6 @@ std::size_t Errands::sort_out() {
   errand.let_go();
   put_off_.push_back(errand);
   return false;
-}
-
-[[gnu::always_inline]] inline bool Errands::try_read(Errand& errand, Entry& entry,
-                                                     HazardSlot& hazard) {
-  PinTable& pins = *pins_;
-  const PinTable::Pin pin = pins.try_read(entry, true);
-  hazard.store(nullptr, std::memory_order_release);
-  if (!PinTable::is_pin(pin)) [[unlikely]]
-    return put_off(errand);
-  const VisitStage stage = visit(errand, entry, false);
-  pins.end_read(pin);
-  end(errand, stage);
-  return true;
-}
-
-[[gnu::always_inline]] inline bool Errands::try_update(Errand& errand, Entry& entry,
-                                                       HazardSlot& hazard) {
-  PinTable& pins = *pins_;
-  const PinTable::Pin pin = space_.try_lock(pins, entry, true);
-  hazard.store(nullptr, std::memory_order_release);
-  if (!PinTable::is_pin(pin)) [[unlikely]]
-    return put_off(errand);
-  if (!space_.is_plain_write(entry)) [[unlikely]] {
-    const bool is_frozen = space_.has_frozen_keys();
-    if (is_frozen || entry.has(State::kBorrowed)) return give_up_update(errand, pin, is_frozen);
-    space_.show_to_change_watches(entry);
-  }
-  const VisitStage stage = visit(errand, entry, true);
-  space_.end_write_in_place(pins, pin, stage == VisitStage::kVisited);
-  end(errand, stage);
-  return true;
 }
 
 [[gnu::noinline]] bool Errands::give_up_update(const Errand& errand, std::uint32_t pin,

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,9 @@ class Errands {
 
  private:
   struct Outcome {
+    Outcome(std::uint64_t its_note, OutcomeLine::Label its_label)
+        : note(its_note), label(its_label) {}
+
     std::uint64_t note;
     OutcomeLine::Label label;
   };
@@ -54,17 +58,19 @@ class Errands {
 
   void collect_from(MemberIndex from);
   void find_other_hashes();
-  void load(const Found& found) const;
   /// Lets the visitor start to load its own data.
   void hint(const Errand& errand) const;
   /// Fills `hits_` and `misses_`, and returns how many hit.
   std::size_t sort_out();
+  void start_loading(std::span<const Found> hits) const;
+  /// These two return whether any visit got further.
+  bool run_all(std::span<const Found> hits, const Turn& turn);
+  template <bool kWrites>
   bool run(const Found& found, const Turn& turn);
-  /// The next five take a claimed visit. This one protects its entry, or else starts its fetch.
+  /// The next five take a claimed visit.
+  bool is_entry_of(const Errand& errand, const Entry& entry) const;
+  /// Protects its entry, or else starts its fetch.
   Entry* find_again(Errand& errand, const Turn& turn);
-  /// These two clear the slot that protects the entry. False if the visit is put off.
-  bool try_read(Errand& errand, Entry& entry, HazardSlot& hazard);
-  bool try_update(Errand& errand, Entry& entry, HazardSlot& hazard);
   /// Ends the pin. The visit is put off if what is in its way `may_pass`, and is otherwise
   /// returned.
   bool give_up_update(const Errand& errand, std::uint32_t pin, bool may_pass);
@@ -97,6 +103,8 @@ class Errands {
   /// A bit for each member that has some.
   std::uint64_t outcomes_for_ = 0;
   std::string old_value_;
+  /// The last hit whose visitor was called.
+  Errand* running_ = nullptr;
   /// Those of this turn.
   std::uint64_t accesses_ = 0;
 };
