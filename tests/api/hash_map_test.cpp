@@ -237,7 +237,18 @@ TEST_F(HashMapTest, ForEachReadyVisitsAKeyThatOthersWantInOneGo) {
 
   std::vector<std::size_t> order;
   map.for_each_ready(keys, [&](std::size_t i) { order.push_back(i); });
-  EXPECT_EQ(order, (std::vector<std::size_t>{0, 1, 3, 9, 2, 4, 5, 6, 7, 8, 10}));
+  EXPECT_EQ(order, (std::vector<std::size_t>{0, 2, 4, 5, 6, 7, 8, 10, 1, 3, 9}));
+
+  for (const std::vector<std::uint64_t>& given : {keys, std::vector<std::uint64_t>(130, 7)}) {
+    std::vector<std::size_t> all(given.size());
+    std::iota(all.begin(), all.end(), 0);
+    order.clear();
+    map.update_many(given, [&](std::size_t i, std::uint64_t& /*value*/) { order.push_back(i); });
+    EXPECT_EQ(order, all);
+    order.clear();
+    map.for_each_ready(given, [&](std::size_t i) { order.push_back(i); });
+    EXPECT_TRUE(std::ranges::is_permutation(order, all));
+  }
   holder.wait();
 }
 

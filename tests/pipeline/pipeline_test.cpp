@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
 #include <functional>
 #include <future>
 #include <memory>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <thread>
@@ -194,6 +196,32 @@ TEST_F(PipelineTest, AnUpdateThatThrowsChangesNothingAndTheRestRun) {
   EXPECT_EQ(ended.visits[1].outcome, VisitOutcome::kFailed);
   EXPECT_EQ(balance(map, 0) + balance(map, 2), 2U);
   EXPECT_EQ(balance(map, 1), 0U);
+}
+
+TEST_F(PipelineTest, AnUpdateThatThrowsIsUndoneAtEverySize) {
+  struct Spoil {
+    using Note = int;
+    static void update(std::uint64_t /*key*/, std::span<char> value, Note& /*note*/) {
+      std::ranges::fill(value, '?');
+      throw std::range_error("spoilt");
+    }
+  };
+  open();
+  auto map = heap_->root<HashMap<std::uint64_t, std::string>>("strings");
+  Pipeline<std::uint64_t, std::string, Spoil> pipeline(map);
+  for (const std::size_t bytes : {0, 3, 900, 20, 32 << 10, 100'000, 5000}) {
+    map.put(bytes, pattern(bytes, bytes));
+    EXPECT_TRUE(run(pipeline, {{.key = bytes, .writes = true}}).error);
+    EXPECT_EQ(map.get(bytes), pattern(bytes, bytes));
+  }
+}
+
+TEST_F(PipelineTest, CountsEachVisitAsAnAccess) {
+  Deposits pipeline(fill(200));
+  const std::uint64_t before = heap_->stats().total.accesses;
+  run(pipeline, deposits_of_one(0, 200));
+  run(pipeline, {{.key = 1}, {.key = 2}});
+  EXPECT_EQ(heap_->stats().total.accesses - before, 202U);
 }
 
 TEST_F(PipelineTest, AVisitorThatCallsTheHeapIsRefused) {
