@@ -19,9 +19,39 @@ struct WireCopy {
   FARHEAP_FIELDS(server, since, until)
 };
 
-/// In the entry for a state, `since` has it above this bit and the cutoff's owner epoch below.
-constexpr int kStateShift = 62;
-constexpr Epoch kOwnerEpochMask = (Epoch{1} << kStateShift) - 1;
+/// In the entry for a phase, `since` has a tag above this bit and a version's owner epoch below.
+constexpr int kTagShift = 62;
+constexpr Epoch kOwnerEpochMask = (Epoch{1} << kTagShift) - 1;
+constexpr Epoch kSpanTag = 0;
+constexpr Epoch kSetAsideTag = 1;
+constexpr Epoch kRolledBackTag = 2;
+
+/// The version is the cutoff. A phase with none has one that no owner reaches, whose number tells
+/// it from the others with its tag.
+constexpr Epoch kBeyondEveryOwner = Epoch{1} << 61;
+constexpr Version kNoCutoff{kBeyondEveryOwner, 0};
+constexpr Version kReleasedMark{kBeyondEveryOwner, 1};
+constexpr Version kReturnedMark{kBeyondEveryOwner, 2};
+
+WireCopy encode_phase(const OustedCopy& copy) {
+  Version version = copy.cutoff.value_or(kNoCutoff);
+  if (copy.phase == CopyPhase::kReleased) version = kReleasedMark;
+  if (copy.phase == CopyPhase::kReturned) version = kReturnedMark;
+  const Epoch tag = is_set_aside(copy.phase) ? kSetAsideTag : kRolledBackTag;
+  return {copy.server, (tag << kTagShift) | (version.owner_epoch & kOwnerEpochMask),
+          version.number};
+}
+
+void decode_phase(Epoch tag, Version version, OustedCopy& copy) {
+  if (version < kNoCutoff) copy.cutoff = version;
+  if (tag == kRolledBackTag) {
+    copy.phase = version == kReturnedMark ? CopyPhase::kReturned : CopyPhase::kRolledBack;
+  } else if (copy.cutoff) {
+    copy.phase = CopyPhase::kRollingBack;
+  } else {
+    copy.phase = version == kReleasedMark ? CopyPhase::kReleased : CopyPhase::kRecalled;
+  }
+}
 
 }  // namespace
 
@@ -29,10 +59,7 @@ void OustedCopies::put_to(WireWriter& out) const {
   std::vector<WireCopy> entries;
   for (const OustedCopy& copy : *this) {
     entries.push_back({copy.server, copy.since, copy.until});
-    if (copy.state == OustedCopy::State::kAsOusted) continue;
-    const Epoch state = static_cast<Epoch>(copy.state) << kStateShift;
-    entries.push_back(
-        {copy.server, state | (copy.cutoff.owner_epoch & kOwnerEpochMask), copy.cutoff.number});
+    if (copy.phase != CopyPhase::kOusted) entries.push_back(encode_phase(copy));
   }
   out.put(entries);
 }
@@ -42,17 +69,16 @@ bool OustedCopies::get_from(WireReader& in) {
   if (!in.get(entries)) return false;
   clear();
   for (const WireCopy& entry : entries) {
-    const auto state = static_cast<OustedCopy::State>(entry.since >> kStateShift);
-    if (state == OustedCopy::State::kAsOusted) {
+    const Epoch tag = entry.since >> kTagShift;
+    if (tag == kSpanTag) {
       push_back({entry.server, entry.since, entry.until});
       continue;
     }
-    if (state > OustedCopy::State::kRolledBack || empty() || back().server != entry.server ||
-        back().state != OustedCopy::State::kAsOusted) {
+    if (tag > kRolledBackTag || empty() || back().server != entry.server ||
+        back().phase != CopyPhase::kOusted) {
       return false;
     }
-    back().state = state;
-    back().cutoff = {entry.since & kOwnerEpochMask, entry.until};
+    decode_phase(tag, {entry.since & kOwnerEpochMask, entry.until}, back());
   }
   return true;
 }
@@ -67,13 +93,23 @@ bool Shard::holds(ServerId server) const {
 
 bool Shard::is_set_aside(ServerId server) const {
   return std::ranges::any_of(ousted, [&](const OustedCopy& copy) {
-    return copy.server == server && copy.state == OustedCopy::State::kSetAside;
+    return copy.server == server && protocol::is_set_aside(copy.phase);
   });
+}
+
+CopyPhase Shard::phase_of(ServerId server) const {
+  if (const Member* member = find_member(server))
+    return member->complete() ? CopyPhase::kComplete : CopyPhase::kFilling;
+  CopyPhase phase = CopyPhase::kAbsent;
+  for (const OustedCopy& copy : ousted) {
+    if (copy.server == server && !protocol::is_set_aside(phase)) phase = copy.phase;
+  }
+  return phase;
 }
 
 // A member's own earlier span is in the same memory, and so is levelled with the rest.
 bool Shard::may_hold_unsaved(const OustedCopy& copy, Epoch saved_below_epoch) const {
-  return copy.state == OustedCopy::State::kAsOusted && copy.until > saved_below_epoch &&
+  return copy.phase == CopyPhase::kOusted && copy.until > saved_below_epoch &&
          find_member(copy.server) == nullptr;
 }
 

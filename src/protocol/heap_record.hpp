@@ -8,9 +8,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "protocol/copy_phase.hpp"
 #include "protocol/data_messages.hpp"
 #include "protocol/object.hpp"
 #include "protocol/wire.hpp"
@@ -41,26 +43,17 @@ struct Member {
 
 /// A former member. It takes no write and serves no read, but may be a repair's source.
 struct OustedCopy {
-  enum class State : std::uint8_t {
-    kAsOusted,
-    /// A new owner has levelled the members without it. Its server must take back every write above
-    /// the cutoff, and until then is neither a source nor admitted again.
-    kSetAside,
-    kRolledBack,  // It has done so, and holds no write that is not saved.
-    kLast = kRolledBack,
-  };
-
   ServerId server = 0;
   Epoch since = 0;
   Epoch until = 0;
-  State state = State::kAsOusted;
-  Version cutoff;
+  CopyPhase phase = CopyPhase::kOusted;
+  /// Of its rollback, if a new owner has asked for one.
+  std::optional<Version> cutoff;
 
   bool operator==(const OustedCopy&) const = default;
-  FARHEAP_FIELDS(server, since, until, state, cutoff)
 };
 
-/// An entry has room only for a copy's server and span. So any other state follows its copy as a
+/// An entry has room only for a copy's server and span. So any other phase follows its copy as a
 /// second entry for that server, with a `since` that no span has.
 struct OustedCopies : std::vector<OustedCopy> {
   using vector::vector;
@@ -89,6 +82,8 @@ struct Shard {
   const OustedCopy* find_ousted(ServerId server) const;
   bool holds(ServerId server) const;
   bool is_set_aside(ServerId server) const;
+  /// If it is no member and its spans differ: that of one that is set aside, or else of the last.
+  CopyPhase phase_of(ServerId server) const;
   /// Whether the copy may hold a write that levelling the members would not cover, given that all
   /// that was sent below that epoch is saved.
   bool may_hold_unsaved(const OustedCopy& copy, Epoch saved_below_epoch) const;

@@ -1,4 +1,4 @@
-// The marks of a whole copy that a shard no longer needs.
+// The phases of a whole copy that a shard no longer needs.
 //
 // An order can be long on its way, and the shard's members may die meanwhile. So the leader only
 // *releases* such a copy. Its server erases it once every member has answered a ping that was sent
@@ -13,22 +13,12 @@
 
 namespace farheap::protocol {
 
-inline constexpr Epoch kBeyondEveryOwner = Epoch{1} << 61;
-inline constexpr Version kReleasedCutoff{kBeyondEveryOwner, 1};
-inline constexpr Version kRecalledCutoff{kBeyondEveryOwner, 0};
+inline bool is_released(const OustedCopy& copy) { return copy.phase == CopyPhase::kReleased; }
 
-/// Whether the copy is released or recalled, so that only its server knows if it still exists.
-inline bool may_be_erased(const OustedCopy& copy) {
-  return copy.state == OustedCopy::State::kSetAside && copy.cutoff >= kRecalledCutoff;
-}
+inline bool is_recalled(const OustedCopy& copy) { return copy.phase == CopyPhase::kRecalled; }
 
-inline bool is_released(const OustedCopy& copy) {
-  return may_be_erased(copy) && copy.cutoff == kReleasedCutoff;
-}
-
-inline bool is_recalled(const OustedCopy& copy) {
-  return may_be_erased(copy) && !is_released(copy);
-}
+/// Whether only its server knows if the copy still exists.
+inline bool may_be_erased(const OustedCopy& copy) { return is_released(copy) || is_recalled(copy); }
 
 /// Whether the leader keeps an ousted copy from which a member may yet mend its corrupt objects.
 inline bool may_be_mended(const Shard& shard) {

@@ -1,4 +1,4 @@
-// The mark of the copies that have come back to a lost shard.
+// The phase of the copies that have come back to a lost shard.
 //
 // An owner may have opened the shard without them, so they can differ in its predecessor's unsaved
 // writes, and no cutoff could take those back. Until the shard is settled, one member alone pulls
@@ -11,12 +11,9 @@
 
 namespace farheap::protocol {
 
-inline constexpr Version kReturnedCutoff{kBeyondEveryOwner, 2};
-
 inline bool has_returned_copies(const Shard& shard) {
-  return std::ranges::any_of(shard.ousted, [](const OustedCopy& copy) {
-    return copy.state == OustedCopy::State::kRolledBack && copy.cutoff == kReturnedCutoff;
-  });
+  return std::ranges::any_of(
+      shard.ousted, [](const OustedCopy& copy) { return copy.phase == CopyPhase::kReturned; });
 }
 
 /// Whether the shard's copies may differ in writes that no levelling would find. While a lost

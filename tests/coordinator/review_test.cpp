@@ -1,12 +1,17 @@
 // Single reviews of a shard, from states that take many faults to reach.
 #include <gmock/gmock.h>
 
+#include "coordinator/repair/shard_plan.hpp"
 #include "coordinator/repair/shard_review.hpp"
 #include "coordinator/state/spans.hpp"
 #include "protocol/disk_id.hpp"
 
 namespace farheap::coordinator {
 namespace {
+
+using protocol::CopyPhase;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 
 class OneReview : public ::testing::Test {
  protected:
@@ -17,10 +22,7 @@ class OneReview : public ::testing::Test {
     }
   }
 
-  /// Reviews it for five seconds, in which no fill ends. `report` may add to a heartbeat, or
-  /// return false for silence.
-  protocol::Shard review(protocol::Shard shard,
-                         const std::function<bool(Server&, protocol::Heartbeat&)>& report = {}) {
+  Heap& adopt(protocol::Shard shard) {
     HeapRecord record{.heap = 1,
                       .tenant = "default",
                       .name = "a",
@@ -30,7 +32,26 @@ class OneReview : public ::testing::Test {
     record.shards = {std::move(shard)};
     for (const ServerId id : servers_in(record.shards[0]))
       record.servers.push_back({id, hex_id(id)});
-    Heap& heap = pool.catalog.adopt(record, now);
+    return pool.catalog.adopt(record, now);
+  }
+
+  /// What the log says of the change, which is nothing if the catalog makes it.
+  std::string try_change(const protocol::Shard& from, const protocol::Shard& to,
+                         Authority authority = Authority::kLeader) {
+    Heap& heap = adopt(from);
+    actions.events.clear();
+    pool.catalog.set_shard(heap, 0, to, "a test asks", authority);
+    const bool is_refused = !actions.events.empty();
+    EXPECT_EQ(heap.record.shards[0] == from, is_refused);
+    EXPECT_EQ(heap.draft, !is_refused);
+    return is_refused ? actions.events.back() : "";
+  }
+
+  /// Reviews it for five seconds, in which no fill ends. `report` may add to a heartbeat, or
+  /// return false for silence.
+  protocol::Shard review(protocol::Shard shard,
+                         const std::function<bool(Server&, protocol::Heartbeat&)>& report = {}) {
+    Heap& heap = adopt(std::move(shard));
     for (int count = 0; count < 20; ++count) {
       pool.catalog.take_batch();
       pool.catalog.publish_stored();
@@ -102,6 +123,62 @@ TEST_F(OneReview, AnUncheckedMemberOfAShardThatIsLostForGoodIsEmptiedSoThatWrite
     return true;
   });
   EXPECT_GT(earliest_held(shard, ids[0]), 20U);
+}
+
+TEST_F(OneReview, APlanGivesItsReasonsAndChangesNothing) {
+  const protocol::Shard shard = review({.epoch = 5, .members = {{ids[0]}, {ids[1]}}});
+  const Heap& heap = *pool.catalog.find(1);
+  const ShardFacts facts(pool, heap, 0);
+  EXPECT_THAT(plan_shard(facts).reasons, ElementsAre());
+
+  roster.at(ids[1]).latest.disk_failed = true;
+  const ShardPlan plan = plan_shard(facts);
+  EXPECT_THAT(plan.reasons, ElementsAre("a member must leave", "a member's source changes"));
+  EXPECT_EQ(plan.shard.phase_of(ids[1]), CopyPhase::kOusted);
+  ASSERT_EQ(plan.transfers.size(), 1U);
+  EXPECT_EQ(plan.shard.phase_of(plan.transfers[0].target), CopyPhase::kFilling);
+
+  EXPECT_EQ(heap.record.shards[0], shard);
+  EXPECT_EQ(roster.at(plan.transfers[0].target).assigned.transfers, 0U);
+  EXPECT_TRUE(pool.unsettled.empty());
+  EXPECT_EQ(plan_shard(facts).shard, plan.shard);
+}
+
+TEST_F(OneReview, AChangeThatBreachesAnInvariantIsRefused) {
+  const protocol::Shard sound{.epoch = 5, .members = {{ids[0]}, {ids[1]}}};
+  const auto with = [&](protocol::OustedCopy copy) {
+    protocol::Shard shard = sound;
+    shard.ousted = {copy};
+    return shard;
+  };
+  EXPECT_THAT(try_change(sound, {.members = {{ids[0]}}}),
+              HasSubstr("though a test asks: it would not have two or three members"));
+  EXPECT_THAT(try_change(sound, {.members = {{ids[0]}, {ids[0]}}}), HasSubstr("be two members"));
+  EXPECT_THAT(try_change(sound, {.members = {{ids[0]}, {ids[1], 0, ids[0]}}}),
+              HasSubstr("though it is complete"));
+  EXPECT_THAT(try_change(sound, with({ids[1], 0, 4, CopyPhase::kReleased})),
+              HasSubstr("would be set aside"));
+  EXPECT_THAT(try_change(with({ids[2], 0, 4}), with({ids[2], 0, 4, CopyPhase::kRollingBack})),
+              HasSubstr("wrong phase or cutoff"));
+  EXPECT_THAT(try_change(sound, with({ids[2], 0, 4})), HasSubstr("from absent to ousted"));
+  EXPECT_THAT(try_change(with({ids[2], 0, 4, CopyPhase::kReleased}), with({ids[2], 0, 4})),
+              HasSubstr("from released to ousted"));
+  EXPECT_THAT(try_change(sound, {.members = {{ids[0], 6}, {ids[1], 6}}}, Authority::kOperator),
+              HasSubstr("earliest writes"));
+}
+
+TEST_F(OneReview, OnlyAnOperatorMayGiveUpACopyThatIsNeeded) {
+  const protocol::Shard sound{.epoch = 5, .members = {{ids[0]}, {ids[1]}}};
+  const protocol::Shard emptied{.epoch = 6, .members = {{ids[0]}, {ids[1], 6}}};
+  EXPECT_THAT(try_change(sound, emptied), HasSubstr("cannot spare"));
+  EXPECT_EQ(try_change(sound, emptied, Authority::kOperator), "");
+}
+
+TEST_F(OneReview, AFlawThatCameWithTheRecordStopsNoChange) {
+  const protocol::Shard flawed{.epoch = 5, .members = {{ids[0]}, {ids[1], 0, ids[0]}}};
+  protocol::Shard swapped = flawed;
+  std::swap(swapped.members[0], swapped.members[1]);
+  EXPECT_EQ(try_change(flawed, swapped), "");
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include "disk/lone_replica.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/checksum.hpp"
-#include "protocol/released_copy.hpp"
 #include "sim/world/simulated_disk.hpp"
 
 namespace farheap::server {
@@ -298,7 +297,7 @@ TEST_F(ArchiveTest, DropsDuringACheckpointAreTakenBackInOrder) {
     server->take(script.write(0, {script.drop(0, container)}));
   cut_power_after_checkpoint();
   script.record.shards[0] = {
-      2, {{2}}, {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, cutoff}}};
+      2, {{2}}, {{kLoneServer, 0, 2, protocol::CopyPhase::kRollingBack, cutoff}}};
   server->take(script.publish());
   EXPECT_EQ(server->copy(0).rollback(), Rollback::kWhole);
   EXPECT_EQ(server->copy(0).bytes(), bytes);
@@ -363,10 +362,7 @@ TEST_F(ArchiveTest, KeepsAMendToAnOlderVersion) {
 
 TEST_F(ArchiveTest, AnErasedCopyStaysErased) {
   put(0, 1, "value");
-  script.record.shards[0] = {
-      2,
-      {{2}, {3}},
-      {{kLoneServer, 0, 2, protocol::OustedCopy::State::kSetAside, protocol::kReleasedCutoff}}};
+  script.record.shards[0] = {2, {{2}, {3}}, {{kLoneServer, 0, 2, protocol::CopyPhase::kReleased}}};
   server->take(script.publish());
   expect_shard_0_to_come_back();
   server->holdings.erase_released(lane(), *server->holdings.find(kLoneHeap), 0);

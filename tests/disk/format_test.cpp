@@ -38,7 +38,7 @@ std::string describe_all(LoneReplica& server) {
     record.shards[shard] = {
         record.epoch,
         {{2}},
-        {{kLoneServer, 0, record.epoch, protocol::OustedCopy::State::kSetAside}}};
+        {{kLoneServer, 0, record.epoch, protocol::CopyPhase::kRollingBack, protocol::Version{}}}};
   }
   server.take(record);
   for (protocol::ShardIndex shard = 0; shard < kFixtureShards; ++shard) {

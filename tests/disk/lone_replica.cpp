@@ -199,10 +199,10 @@ Input Script::set_aside() {
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     const Stream& stream = streams_[index];
     const protocol::Version cutoff{1, stream.saved + (below(stream.last - stream.saved + 1) / 2)};
-    record.shards[index] = {.epoch = record.epoch + 1,
-                            .members = {{2}},
-                            .ousted = {{kLoneServer, 0, record.epoch + 1,
-                                        protocol::OustedCopy::State::kSetAside, cutoff}}};
+    record.shards[index] = {
+        .epoch = record.epoch + 1,
+        .members = {{2}},
+        .ousted = {{kLoneServer, 0, record.epoch + 1, protocol::CopyPhase::kRollingBack, cutoff}}};
   }
   return publish();
 }

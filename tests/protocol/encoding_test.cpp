@@ -34,12 +34,30 @@ TEST(Wire, AnOustedCopysStateFitsTheLayoutOfEarlierReleases) {
   using OldCopies = std::vector<std::array<std::uint64_t, 3>>;
   OustedCopies copies{{7, 0, 4}, {8, 4, 6}};
   EXPECT_EQ(encode(copies), encode(OldCopies{{7, 0, 4}, {8, 4, 6}}));
-  copies.front().state = OustedCopy::State::kSetAside;
+  copies.front().phase = CopyPhase::kRollingBack;
   copies.front().cutoff = {2, 9};
   constexpr std::uint64_t kMarked = (std::uint64_t{1} << 62) + 2;
   EXPECT_EQ(encode(copies), encode(OldCopies{{7, 0, 4}, {7, kMarked, 9}, {8, 4, 6}}));
   EXPECT_EQ(decode<OustedCopies>(encode(copies)), copies);
   EXPECT_FALSE(decode<OustedCopies>(encode(OldCopies{{8, 4, 6}, {7, kMarked, 9}})));
+}
+
+TEST(Wire, EachPhaseOfACopyKeepsTheBytesOfEarlierReleases) {
+  using OldCopies = std::vector<std::array<std::uint64_t, 3>>;
+  const auto expect_entry = [](CopyPhase phase, std::optional<Version> cutoff, std::uint64_t since,
+                               std::uint64_t until) {
+    const OustedCopies copies{{7, 0, 4, phase, cutoff}};
+    const std::string bytes = encode(OldCopies{{7, 0, 4}, {7, since, until}});
+    EXPECT_EQ(encode(copies), bytes) << name_of(phase);
+    EXPECT_EQ(decode<OustedCopies>(bytes), copies) << name_of(phase);
+  };
+  expect_entry(CopyPhase::kRollingBack, Version{}, 0x4000'0000'0000'0000, 0);
+  expect_entry(CopyPhase::kRecalled, std::nullopt, 0x6000'0000'0000'0000, 0);
+  expect_entry(CopyPhase::kReleased, std::nullopt, 0x6000'0000'0000'0000, 1);
+  expect_entry(CopyPhase::kRolledBack, Version{2, 9}, 0x8000'0000'0000'0002, 9);
+  expect_entry(CopyPhase::kRolledBack, std::nullopt, 0xA000'0000'0000'0000, 0);
+  expect_entry(CopyPhase::kReturned, std::nullopt, 0xA000'0000'0000'0000, 2);
+  EXPECT_FALSE(decode<OustedCopies>(encode(OldCopies{{7, 0, 4}, {7, 0xC000'0000'0000'0000, 0}})));
 }
 
 TEST(Wire, RefusesTooFewBytesOrTooMany) {

@@ -268,7 +268,7 @@ TEST_F(Bound, AFullServerCanTakeBackTheOverwriteOfAnOwnerThatSendsNoNotes) {
   const MemoryBudget::Charge rest = leave_room(kMiB / 2);
   ASSERT_EQ(owner.write(2, {{"k", patterned(2, 4 * kMiB)}}, 1), DataStatus::kHeld);
   shard().ousted = {{1, 0, record.epoch + 1}};
-  shard().ousted[0].state = protocol::OustedCopy::State::kSetAside;
+  shard().ousted[0].phase = protocol::CopyPhase::kRollingBack;
   shard().ousted[0].cutoff = {1, 1};
   set_members({{2}, filling(3, 2)});
   publish({1});

@@ -216,7 +216,7 @@ class DamagedAndUnsaved : public Damaged {
     set_members({{2}, {3}});
     publish();
     shard().ousted = {{3, 0, record.epoch + 1}};
-    shard().ousted[0].state = protocol::OustedCopy::State::kSetAside;
+    shard().ousted[0].phase = protocol::CopyPhase::kRollingBack;
     shard().ousted[0].cutoff = {1, kKeys};
     set_members({{2}, {4}});
     publish();

@@ -27,7 +27,7 @@ class Drop : public ReplicaTest {
   /// Returns whether it reports that it has taken back the writes after this one.
   bool set_aside_second_server(std::uint64_t cutoff) {
     shard().ousted = {
-        {2, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
+        {2, 0, record.epoch + 1, protocol::CopyPhase::kRollingBack, protocol::Version{1, cutoff}}};
     set_members({{1}, filling(3, 0)});
     publish();
     const auto rollback = copy_report(2).rollback;
@@ -50,7 +50,7 @@ class Drop : public ReplicaTest {
     EXPECT_NE(owner_at(3).read("7"), "old");
     const protocol::ServerId other = shard().members.front().server;
     shard().ousted = {
-        {3, 0, record.epoch + 1, protocol::OustedCopy::State::kSetAside, {1, cutoff}}};
+        {3, 0, record.epoch + 1, protocol::CopyPhase::kRollingBack, protocol::Version{1, cutoff}}};
     set_members({{other}, filling(2, 0)});
     publish();
     const auto rollback = copy_report(3).rollback;

@@ -10,13 +10,6 @@
 namespace farheap::sim {
 namespace {
 
-const char* state_of(const protocol::OustedCopy& copy) {
-  using State = protocol::OustedCopy::State;
-  if (may_be_erased(copy)) return is_released(copy) ? " released" : " recalled";
-  if (copy.state == State::kAsOusted) return "";
-  return copy.state == State::kSetAside ? " set aside" : " rolled back";
-}
-
 std::string describe(const protocol::HeapRecord& record) {
   const auto name = [&](protocol::ServerId server) {
     const std::string* address = record.address_of(server);
@@ -31,8 +24,8 @@ std::string describe(const protocol::HeapRecord& record) {
         text += fmt::format("(since {}, from {})", member.since, name(member.source));
     }
     for (const protocol::OustedCopy& copy : shard.ousted) {
-      text +=
-          fmt::format(" [{} {}..{}{}]", name(copy.server), copy.since, copy.until, state_of(copy));
+      text += fmt::format(" [{} {}..{} {}]", name(copy.server), copy.since, copy.until,
+                          name_of(copy.phase));
     }
   }
   return text;

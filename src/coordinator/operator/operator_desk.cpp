@@ -346,7 +346,7 @@ class OperatorDesk::Call {
       protocol::Shard shard = heap.record.shards[index];
       if (!shard.lost || shard.ousted.empty()) continue;
       give_up_old_copies(shard);
-      pool_.catalog.set_shard(heap, index, std::move(shard));
+      pool_.catalog.set_shard(heap, index, std::move(shard), "its loss is accepted");
       pool_.actions.events.push_back(fmt::format(
           "an operator has given up lost shard {} of heap {} for good", index, hex_id(heap.id())));
     }

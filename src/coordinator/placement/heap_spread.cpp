@@ -9,7 +9,7 @@ Role role_of(const protocol::Shard& shard, ServerId server) {
   return shard.members.front().server == server ? Role::kPreferred : Role::kSecond;
 }
 
-HeapSpread::HeapSpread(Pool& pool, const Heap& heap, const PoolFullness& fullness)
+HeapSpread::HeapSpread(const Pool& pool, const Heap& heap, const PoolFullness& fullness)
     : shard_count_(heap.record.shards.size()) {
   auto& [preferred, second] = roles_;
   for (const protocol::Shard& shard : heap.record.shards) {

@@ -20,7 +20,7 @@ Role role_of(const protocol::Shard& shard, ServerId server);
 /// Counts only servers that take shards. A shard that is moving counts where it will end up.
 class HeapSpread {
  public:
-  HeapSpread(Pool& pool, const Heap& heap, const PoolFullness& fullness);
+  HeapSpread(const Pool& pool, const Heap& heap, const PoolFullness& fullness);
 
   std::size_t width(Role role) const { return of(role).width; }
   /// How many copies each server has in the role.

@@ -201,6 +201,12 @@ bool busy_moving(const Server& server) {
   return assigned.transfers >= (small ? kMostSmallTransfers : kMostTransfers);
 }
 
+void book_transfer(Pool& pool, const Heap& heap, Server& target, std::uint64_t bytes) {
+  target.assigned.incoming_bytes += bytes;
+  ++target.assigned.transfers;
+  pool.unsettled.insert(heap.id());
+}
+
 bool shares_pair_with_partner(const std::vector<Shard>& shards, ShardIndex index) {
   const ShardIndex partner = protocol::partner_of(index, shards.size());
   return partner != index && have_one_pair(shards[index], shards[partner]);
@@ -209,13 +215,13 @@ bool shares_pair_with_partner(const std::vector<Shard>& shards, ShardIndex index
 void place_new_heap(Pool& pool, Heap& heap) {
   Dealer dealer(pool);
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    pool.catalog.set_shard(heap, index, dealer.deal(heap));
+    pool.catalog.set_shard(heap, index, dealer.deal(heap), "its heap is new");
   }
   dealer.mix_pairs(heap);
   part_partners(pool.catalog.edit(heap).shards);
 }
 
-Placer::Placer(Pool& pool, const Heap& heap, bool urgent)
+Placer::Placer(const Pool& pool, const Heap& heap, bool urgent)
     : pool_(pool),
       heap_(heap),
       pressed_(urgent || pool.stranded.active(pool.now)),
@@ -331,13 +337,6 @@ int Placer::widening(const Server& server, Role role) const {
 
 bool Placer::uses(const Server& server) const {
   return server.assigned.copies_by_heap.contains(heap_.id());
-}
-
-void Placer::book(ServerId leaver, Server& server, Role role, std::uint64_t bytes) {
-  spread_.note_move(role, leaver, server.id());
-  server.assigned.incoming_bytes += bytes;
-  ++server.assigned.transfers;
-  pool_.unsettled.insert(heap_.id());
 }
 
 bool Placer::shares_domain(const Server& server, const Shard& shard, ServerId leaver) const {

@@ -27,6 +27,9 @@ bool busy_moving(const Server& server);
 /// Whether it can take that much beyond what is on its way to it.
 bool has_room(const Server& server, std::uint64_t bytes, bool counting_credit);
 
+/// Counts a copy that is about to move to the server, so that the next choice sees it.
+void book_transfer(Pool& pool, const Heap& heap, Server& target, std::uint64_t bytes);
+
 bool shares_pair_with_partner(const std::vector<protocol::Shard>& shards, ShardIndex index);
 
 /// Lays out a new heap's shards. Needs two servers that take shards.
@@ -36,7 +39,7 @@ void place_new_heap(Pool& pool, Heap& heap);
 class Placer {
  public:
   /// With `urgent`, an allocation is waiting for the moves.
-  Placer(Pool& pool, const Heap& heap, bool urgent = false);
+  Placer(const Pool& pool, const Heap& heap, bool urgent = false);
 
   /// The best server to take over from `leaver`, or null. While saving waits, one that has drawn
   /// complaints or has an ousted copy is better than none, and so, last, is one in the same domain.
@@ -53,8 +56,6 @@ class Placer {
   /// Zero if a copy there would be no stray, one if it would join other strays, and otherwise two.
   int widening(const Server& server, Role role) const;
   bool uses(const Server& server) const;
-  /// Notes a choice, so that the next one sees it.
-  void book(ServerId leaver, Server& server, Role role, std::uint64_t bytes);
 
   HeapSpread& spread() { return spread_; }
   const HeapSpread& spread() const { return spread_; }
@@ -71,7 +72,7 @@ class Placer {
   bool is_doubted(const Server& server) const;
   bool shares_domain(const Server& server, const protocol::Shard& shard, ServerId leaver) const;
 
-  Pool& pool_;
+  const Pool& pool_;
   const Heap& heap_;
   bool pressed_;  // An allocation, a repair or a drain is waiting for room.
   double nominal_bytes_;

@@ -31,12 +31,12 @@ bool is_expected_back(const Server& server, Instant now) {
   return server.has_disk() || server.liveness != Liveness::kGone;
 }
 
-Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
-                             const protocol::Shard& shard, const Server& survivor) {
+ServerId find_returned_server(const Pool& pool, const Heap& heap, ShardIndex index,
+                              const protocol::Shard& shard, const Server& survivor) {
   const Cover cover(pool.roster, heap, index, shard);
   for (const protocol::OustedCopy& copy : shard.ousted) {
     const ServerId id = copy.server;
-    Server& server = pool.roster.at(id);
+    const Server& server = pool.roster.at(id);
     const Duration back_for = pool.now - server.audible_since;
     const bool is_back = server.takes_shards() && back_for < kReturnIsRecentFor &&
                          !server.is_avoided(pool.now) &&
@@ -47,12 +47,13 @@ Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
     }
     const std::uint64_t growth =
         excess(pool.shard_bytes(heap, index), server.bytes_in(heap.id(), index));
-    if (has_room(server, growth, true)) return &server;
+    if (has_room(server, growth, true)) return id;
   }
-  return nullptr;
+  return 0;
 }
 
-bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protocol::Shard& shard) {
+bool awaits_return(const Pool& pool, const Heap& heap, ShardIndex index,
+                   const protocol::Shard& shard, std::set<ServerId>& no_longer_awaited) {
   const Cover cover(pool.roster, heap, index, shard);
   const auto is_second_copy = [&](ServerId id) {
     const Server& server = pool.roster.at(id);
@@ -70,18 +71,22 @@ bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protoco
     return pool.roster.at(member.server).latest.is_short_of_tombstone_room;
   };
   for (const protocol::OustedCopy& copy : shard.ousted) {
-    Server& server = pool.roster.at(copy.server);
+    const Server& server = pool.roster.at(copy.server);
     if (copy.since != 0 || may_be_erased(copy) || shard.find_member(copy.server) != nullptr ||
         !is_expected_back(server, pool.now)) {
       continue;
     }
     if (std::ranges::none_of(shard.members, is_short_of_room)) return true;
-    server.awaited_until = {};
-    pool.actions.events.push_back(fmt::format(
-        "the shards of server {} are repaired without it, since their tombstones need the room",
-        server.about.address));
+    no_longer_awaited.insert(copy.server);
   }
   return false;
+}
+
+void stop_awaiting(Pool& pool, Server& server) {
+  server.awaited_until = {};
+  pool.actions.events.push_back(fmt::format(
+      "the shards of server {} are repaired without it, since their tombstones need the room",
+      server.about.address));
 }
 
 }  // namespace farheap::coordinator

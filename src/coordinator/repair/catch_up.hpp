@@ -6,18 +6,23 @@
 // which writes the shard's copies hold between them.
 #pragma once
 
+#include <set>
+
 #include "coordinator/state/pool.hpp"
 
 namespace farheap::coordinator {
 
 bool is_expected_back(const Server& server, Instant now);
 
-/// A server that has just come back with an ousted copy, and can be `survivor`'s twin again.
-Server* find_returned_server(Pool& pool, const Heap& heap, ShardIndex index,
-                             const protocol::Shard& shard, const Server& survivor);
+/// A server that has just come back with an ousted copy, and can be `survivor`'s twin again. Zero
+/// if there is none.
+ServerId find_returned_server(const Pool& pool, const Heap& heap, ShardIndex index,
+                              const protocol::Shard& shard, const Server& survivor);
 
-/// Whether there may soon be one, and each saved write would then be on two servers. It gives that
-/// hope up if a member runs short of room for tombstones.
-bool awaits_return(Pool& pool, const Heap& heap, ShardIndex index, const protocol::Shard& shard);
+/// Whether there may soon be one, and each saved write would then be on two servers. If a member
+/// runs short of room for tombstones, such servers are put in `no_longer_awaited` instead.
+bool awaits_return(const Pool& pool, const Heap& heap, ShardIndex index,
+                   const protocol::Shard& shard, std::set<ServerId>& no_longer_awaited);
+void stop_awaiting(Pool& pool, Server& server);
 
 }  // namespace farheap::coordinator

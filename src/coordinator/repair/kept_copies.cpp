@@ -15,6 +15,7 @@
 namespace farheap::coordinator {
 namespace {
 
+using protocol::CopyPhase;
 using protocol::Member;
 using protocol::OustedCopy;
 
@@ -30,15 +31,15 @@ constexpr std::size_t kMostSpansWithTheDead = 16;
 // servers that could undo it are heard. A copy that was not yet known to be whole was no reason.
 bool KeptCopies::may_exist(ServerId id) const {
   const Server& holder = server(id);
-  const bool is_news = (holder.reported && holder.heard_at >= pool_.elected_at) ||
+  const bool is_news = (holder.reported && holder.heard_at >= facts_.pool.elected_at) ||
                        heap_.vouched_copies.contains({index_, id});
   return !holder.given_up() && !lacks_copy(holder, heap_, index_) &&
-         (!shard_.lost || (is_news && !is_in_doubt(id)));
+         (!shard_.lost || (is_news && !facts_.is_in_doubt(id)));
 }
 
 bool KeptCopies::has_member_in_doubt() const {
   return std::ranges::any_of(shard_.members,
-                             [&](const Member& one) { return is_in_doubt(one.server); });
+                             [&](const Member& one) { return facts_.is_in_doubt(one.server); });
 }
 
 bool KeptCopies::is_lost() const {
@@ -66,21 +67,19 @@ bool KeptCopies::awaits_owner() {
       heap_.record.owner_epoch == 1 || std::ranges::any_of(shard_.ousted, may_be_whole);
   if (shard_.lost || heap_.owner_link == 0 || !worth_asking ||
       std::ranges::none_of(shard_.members, is_dead) || !is_lost()) {
-    heap_.questions.erase(index_);
+    plan_.question.reset();
     return false;
   }
-  Question& question = heap_.questions.try_emplace(index_, Question{pool_.now}).first->second;
+  if (!plan_.question) plan_.question = Question{facts_.pool.now};
+  Question& question = *plan_.question;
   // The owner knows a question by an epoch that has changed while the members have not.
   if (question.epoch == 0 && shard_.epoch < heap_.next_epoch()) {
     question.epoch = shard_.epoch = heap_.next_epoch();
   }
-  return !question.answered && pool_.now - question.arose_at < kOwnersWordAwaitedFor;
+  return !question.answered && facts_.pool.now - question.arose_at < kOwnersWordAwaitedFor;
 }
 
-bool KeptCopies::is_current(ServerId id) const {
-  const protocol::HeapReport* report = server(id).report_on(heap_.id());
-  return report != nullptr && report->epoch >= shard_.epoch;
-}
+bool KeptCopies::is_current(ServerId id) const { return facts_.has_reported(id, shard_.epoch); }
 
 const protocol::CopyReport& KeptCopies::report_from(ServerId id) const {
   return server(id).copy_report(heap_.id(), index_);
@@ -117,7 +116,8 @@ void KeptCopies::hear_members() {
     worth_asking = true;
   }
   // Their word on an epoch is final only once it is over, so the owner's last one is ended.
-  if (worth_asking && shard_.epoch < ownerless_since && !pool_.catalog.owner_is_in_sight(heap_)) {
+  if (worth_asking && shard_.epoch < ownerless_since &&
+      !facts_.pool.catalog.owner_is_in_sight(heap_)) {
     shard_.epoch = heap_.next_epoch();
   }
 }
@@ -125,25 +125,25 @@ void KeptCopies::hear_members() {
 void KeptCopies::hear_holders() {
   std::set<ServerId> heard;
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
-    if (copy.state != OustedCopy::State::kSetAside || !heard.insert(copy.server).second) continue;
-    may_be_erased(copy) ? hear_released(copy) : hear_set_aside(copy);
+    if (!is_set_aside(copy.phase) || !heard.insert(copy.server).second) continue;
+    may_be_erased(copy) ? hear_released(copy) : hear_rolling_back(copy);
   }
 }
 
-void KeptCopies::hear_set_aside(const OustedCopy& copy) {
+void KeptCopies::hear_rolling_back(const OustedCopy& copy) {
   if (!is_current(copy.server)) return;
   const auto& rollback = report_from(copy.server).rollback;
   if (!rollback) {
-    pool_.actions.events.push_back(fmt::format(
+    plan_.events.push_back(fmt::format(
         "server {} cannot take back unsaved writes to shard {} of heap {}, so its copy goes",
         server(copy.server).about.address, index_, hex_id(heap_.id())));
-    pool_.note_drop(copy.server, heap_, index_);
+    plan_.dropped.push_back(copy.server);
     erase(copy.server);
     return;
   }
   // A copy that lacks some values is the last resort, or it could displace one that has them.
   if (rollback->is_whole || is_last_resort(copy.server)) {
-    mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
+    mark(copy.server, CopyPhase::kRolledBack, copy.cutoff);
   }
 }
 
@@ -157,37 +157,40 @@ void KeptCopies::hear_released(const OustedCopy& copy) {
     // unsaved writes of the owner before.
     const bool no_owner_since = copy.until >= heap_.next_epoch();
     if (keeps_its_copy(copy.server) && (no_owner_since || is_last_resort(copy.server))) {
-      mark(copy.server, OustedCopy::State::kAsOusted, {});
+      mark(copy.server, CopyPhase::kOusted);
     }
-  } else if (cover_.count_serving() < 2 || cover_.awaits_mend()) {
-    mark(copy.server, OustedCopy::State::kSetAside, protocol::kRecalledCutoff);
+  } else if (cover().count_serving() < 2 || cover().awaits_mend()) {
+    mark(copy.server, CopyPhase::kRecalled);
     shard_.epoch = heap_.next_epoch();
-  } else if (std::ranges::all_of(shard_.members, heard) && cover_.can_spare(copy.server)) {
+  } else if (std::ranges::all_of(shard_.members, heard) && cover().can_spare(copy.server)) {
     const bool overdue =
-        is_current(copy.server) && pool_.now - heap_.released_at >= kReleaseEndsAfter;
+        is_current(copy.server) && facts_.pool.now - heap_.released_at >= kReleaseEndsAfter;
     // Not in the same record as the release, which may wait for etcd while the members die.
     const bool silent = !holder.up() && heap_.seen_through >= shard_.epoch;
     if ((overdue || silent) && !may_be_whole(copy)) erase(copy.server);
   }
 }
 
+bool KeptCopies::has_mended(ServerId leaver, ServerId member) {
+  plan_.scrubs.push_back({leaver, member});
+  return coordinator::has_mended(facts_.pool.roster, server(leaver), server(member), heap_, index_);
+}
+
 void KeptCopies::follow_mends() {
-  const auto has_mended = [&](const Member& member) {
-    return TwinChecks(pool_).has_mended(server(member.server), heap_.id(), index_);
-  };
-  if (cover_.awaits_mend() && !shard_.ousted.empty()) {
-    heap_.maybe_unmended.insert(index_);
-  } else if (heap_.maybe_unmended.contains(index_)) {
-    const auto walked =
-        std::ranges::find_if(shard_.members, [&](const Member& one) { return cover_.serves(one); });
-    if (walked != shard_.members.end() && has_mended(*walked)) heap_.maybe_unmended.erase(index_);
+  if (cover().awaits_mend() && !shard_.ousted.empty()) {
+    plan_.maybe_unmended = true;
+  } else if (plan_.maybe_unmended) {
+    const auto walked = std::ranges::find_if(
+        shard_.members, [&](const Member& one) { return cover().serves(one); });
+    if (walked != shard_.members.end() && has_mended(walked->server, walked->server))
+      plan_.maybe_unmended = false;
   }
 }
 
 void KeptCopies::drop_needless() {
   follow_mends();
-  if (!cover_.is_at_hand(shard_.members.front().server) ||
-      !cover_.is_at_hand(shard_.members.back().server) || has_member_in_doubt()) {
+  if (!cover().is_at_hand(shard_.members.front().server) ||
+      !cover().is_at_hand(shard_.members.back().server) || has_member_in_doubt()) {
     return;
   }
   if (!std::ranges::all_of(shard_.members, &Member::complete)) {
@@ -195,7 +198,7 @@ void KeptCopies::drop_needless() {
     drop_for_tombstones();
     return give_up_for_good();
   }
-  if (heap_.maybe_unmended.contains(index_)) {
+  if (plan_.maybe_unmended) {
     std::erase_if(shard_.ousted,
                   [&](const OustedCopy& copy) { return server(copy.server).given_up(); });
     return;
@@ -205,9 +208,9 @@ void KeptCopies::drop_needless() {
     if (is_released(copy)) {
       kept.push_back(copy);
     } else if (shard_.find_member(copy.server) == nullptr) {
-      pool_.note_drop(copy.server, heap_, index_);
+      plan_.dropped.push_back(copy.server);
       const auto is_own = [&](ServerId id) { return id == copy.server; };
-      if ((copy.state == OustedCopy::State::kAsOusted || may_be_erased(copy)) &&
+      if ((copy.phase == CopyPhase::kOusted || may_be_erased(copy)) &&
           shard_.reach(copy.since, is_own) == 0 && may_be_whole(copy)) {
         std::erase_if(kept, [&](const OustedCopy& earlier) { return is_own(earlier.server); });
         list_as_released(shard_, copy, kept);
@@ -216,7 +219,7 @@ void KeptCopies::drop_needless() {
   }
   if (std::ranges::ssize(kept) > std::ranges::count_if(shard_.ousted, protocol::is_released)) {
     shard_.epoch = heap_.next_epoch();
-    heap_.released_at = pool_.now;
+    plan_.releases_copy = true;
   }
   shard_.ousted = std::move(kept);
 }
@@ -227,7 +230,7 @@ void KeptCopies::drop_covered_spans() {
     held_by_all = std::max(held_by_all, held_since(shard_, member));
   }
   const protocol::Shard before = shard_;
-  const Cover cover(pool_.roster, heap_, index_, before);
+  const Cover earlier(facts_.pool.roster, heap_, index_, before, plan_.maybe_unmended);
   std::erase_if(shard_.ousted, [&](const OustedCopy& copy) {
     if (const Member* own = before.find_member(copy.server)) {
       return copy.since >= std::max(held_by_all, own->since);
@@ -237,7 +240,7 @@ void KeptCopies::drop_covered_spans() {
       return true;
     }
     // A server's spans share one memory, so they go together.
-    return earliest_held(before, copy.server) >= held_by_all && cover.can_spare(copy.server);
+    return earliest_held(before, copy.server) >= held_by_all && earlier.can_spare(copy.server);
   });
 }
 
@@ -269,18 +272,18 @@ void KeptCopies::give_up_for_good() {
   const auto may_return = [&](ServerId id) { return server(id).may_return(); };
   if (covered(shard_, may_return, heap_.next_epoch())) {
     for (const OustedCopy& copy : shard_.ousted) {
-      Server& holder = pool_.roster.at(copy.server);
-      if (holder.up() || !may_return(copy.server) || std::exchange(holder.holds_up_others, true)) {
+      if (server(copy.server).up() || !may_return(copy.server) ||
+          !note_blocker(facts_, plan_, copy.server)) {
         continue;
       }
-      pool_.actions.events.push_back(fmt::format(
+      plan_.events.push_back(fmt::format(
           "erasures in lost shard {} of heap {} wait for server {}, which may have its last copy: "
           "bring it back, or forget it again to give that up for good",
           index_, hex_id(heap_.id()), hex_id(copy.server)));
     }
     return;
   }
-  pool_.actions.events.push_back(
+  plan_.events.push_back(
       fmt::format("lost shard {} of heap {} has no room for more erasures, so its old copies are "
                   "given up for good",
                   index_, hex_id(heap_.id())));
@@ -289,31 +292,31 @@ void KeptCopies::give_up_for_good() {
 
 // Servers that die together are not missed together.
 bool KeptCopies::outlives(ServerId id, ServerId leaver) const {
-  return cover_.is_at_hand(id) && server(id).steadily_heard_since(
-                                      server(leaver).audible ? Instant{} : server(leaver).heard_at);
+  return cover().is_at_hand(id) &&
+         server(id).steadily_heard_since(server(leaver).audible ? Instant{}
+                                                                : server(leaver).heard_at);
 }
 
 void KeptCopies::make_way(ServerId leaver, const ServerTest& admit) {
   const auto heir = std::ranges::find_if(shard_.members, [&](const Member& member) {
     return member.complete() && is_current(member.server) && outlives(member.server, leaver);
   });
-  if (heir == shard_.members.end() || cover_.is_being_mended()) return;
+  if (heir == shard_.members.end() || cover().is_being_mended()) return;
   for (const OustedCopy& copy : protocol::OustedCopies(shard_.ousted)) {
-    if (copy.state != OustedCopy::State::kSetAside || !server(copy.server).audible) continue;
+    if (!is_set_aside(copy.phase) || !server(copy.server).audible) continue;
     const auto& rollback = report_from(copy.server).rollback;
     const bool lacks_values = rollback && !rollback->is_whole;
     const bool stays_recalled =
         is_recalled(copy) && keeps_its_copy(copy.server) && server(copy.server).takes_shards();
     if ((!lacks_values && !stays_recalled) || !is_current(copy.server) ||
-        !TwinChecks(pool_).has_passed(server(copy.server), server(heir->server), heap_.id(),
-                                      index_)) {
+        !has_mended(copy.server, heir->server)) {
       continue;
     }
     const protocol::OustedCopies unmarked = shard_.ousted;
     if (lacks_values) {
-      mark(copy.server, OustedCopy::State::kRolledBack, copy.cutoff);
+      mark(copy.server, CopyPhase::kRolledBack, copy.cutoff);
     } else if (rollback && rollback->level_through >= heap_.record.owner_epoch) {
-      mark(copy.server, OustedCopy::State::kAsOusted, {});
+      mark(copy.server, CopyPhase::kOusted);
     }
     if (admit(copy.server)) return;
     // In an uneven shard, the other member must be able to pull it first.
@@ -322,16 +325,16 @@ void KeptCopies::make_way(ServerId leaver, const ServerTest& admit) {
 }
 
 bool KeptCopies::can_do_without(ServerId holder, ServerId leaver) const {
-  return cover_.holds_since(earliest_held(shard_, holder), [&](ServerId id) {
+  return cover().holds_since(earliest_held(shard_, holder), [&](ServerId id) {
     return id != holder && id != leaver && shard_.find_member(id) != nullptr &&
            outlives(id, leaver);
   });
 }
 
-void KeptCopies::mark(ServerId id, OustedCopy::State state, protocol::Version cutoff) {
+void KeptCopies::mark(ServerId id, CopyPhase phase, std::optional<protocol::Version> cutoff) {
   for (OustedCopy& span : shard_.ousted) {
     if (span.server != id) continue;
-    span.state = state;
+    span.phase = phase;
     span.cutoff = cutoff;
   }
 }

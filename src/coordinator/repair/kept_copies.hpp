@@ -1,4 +1,4 @@
-// What becomes of one shard's ousted copies.
+// The steps of a shard's plan that say what becomes of its ousted copies.
 //
 // No guess about a server ever costs a copy, or the record of one. A copy goes only when the
 // shard can spare it (cover.hpp), or when its own server says that it has erased it or has no use
@@ -7,16 +7,15 @@
 // otherwise take no more erasures.
 #pragma once
 
-#include "coordinator/state/cover.hpp"
-#include "coordinator/state/pool.hpp"
+#include <optional>
+
+#include "coordinator/repair/shard_plan.hpp"
 
 namespace farheap::coordinator {
 
 class KeptCopies {
  public:
-  /// Changes `shard`, which the caller then stores as the heap's shard of that index.
-  KeptCopies(Pool& pool, Heap& heap, ShardIndex index, protocol::Shard& shard)
-      : pool_(pool), heap_(heap), index_(index), shard_(shard) {}
+  KeptCopies(const ShardFacts& facts, ShardPlan& plan) : facts_(facts), plan_(plan) {}
 
   /// Whether the copies that may still exist leave a gap.
   bool is_lost() const;
@@ -28,10 +27,10 @@ class KeptCopies {
   bool awaits_owner();
   /// Grows the copies' spans over the epochs in which a member has taken no write.
   void hear_members();
-  /// Acts on what the servers of copies that are set aside, released or recalled have said.
+  /// Acts on what the servers of copies that are set aside have said.
   void hear_holders();
   void drop_needless();
-  /// Lets the server of a copy that is set aside or recalled join with it in place of `leaver`,
+  /// Lets the server of a copy that is set aside join with it in place of `leaver`,
   /// once it could bring back no unsaved write. The member that is left first mends from it
   /// whatever it has corrupt.
   void make_way(ServerId leaver, const protocol::ServerTest& admit);
@@ -39,8 +38,8 @@ class KeptCopies {
   bool can_do_without(ServerId holder, ServerId leaver) const;
 
  private:
-  const Server& server(ServerId id) const { return pool_.roster.at(id); }
-  bool is_in_doubt(ServerId id) const { return doubts_copy(server(id), heap_, index_); }
+  const Server& server(ServerId id) const { return facts_.server(id); }
+  Cover cover() const { return cover_of(facts_, plan_); }
   bool may_exist(ServerId id) const;
   /// Whether the other copies that may still exist leave a gap.
   bool is_last_resort(ServerId holder) const;
@@ -55,20 +54,23 @@ class KeptCopies {
   /// Whether the copy may exist, and have missed no write.
   bool may_be_whole(const protocol::OustedCopy& copy) const;
   const protocol::CopyReport& report_from(ServerId id) const;
-  void hear_set_aside(const protocol::OustedCopy& copy);
+  void hear_rolling_back(const protocol::OustedCopy& copy);
   void hear_released(const protocol::OustedCopy& copy);
+  /// Plans the scrub that it goes by, too.
+  bool has_mended(ServerId leaver, ServerId member);
   void follow_mends();
   void drop_covered_spans();
   void drop_for_tombstones();
   void give_up_for_good();
-  void mark(ServerId id, protocol::OustedCopy::State state, protocol::Version cutoff);
+  void mark(ServerId id, protocol::CopyPhase phase,
+            std::optional<protocol::Version> cutoff = std::nullopt);
   void erase(ServerId id);
 
-  Pool& pool_;
-  Heap& heap_;
-  const ShardIndex index_;
-  protocol::Shard& shard_;
-  const Cover cover_{pool_.roster, heap_, index_, shard_};
+  const ShardFacts& facts_;
+  const Heap& heap_ = facts_.heap;
+  const ShardIndex index_ = facts_.index;
+  ShardPlan& plan_;
+  protocol::Shard& shard_ = plan_.shard;
 };
 
 }  // namespace farheap::coordinator

@@ -47,8 +47,11 @@ void count_transfers(Pool& pool, const Heap& heap, ShardIndex index) {
     target.assigned.incoming_bytes += bytes - target.bytes_in(heap.id(), index);
     ++target.assigned.transfers;
     if (shard.members.size() == 2 && member.source != 0) target.assigned.repairing = true;
-    if (member.source == 0 && awaits_return(pool, heap, index, shard))
+    if (member.source != 0) continue;
+    std::set<ServerId> no_longer_awaited;
+    if (awaits_return(pool, heap, index, shard, no_longer_awaited))
       target.assigned.is_substitute = true;
+    for (const ServerId id : no_longer_awaited) stop_awaiting(pool, pool.roster.at(id));
   }
   // With no complete member, nobody reports how the shard has grown, and these allow for that.
   const bool size_is_known = std::ranges::any_of(shard.members, &Member::complete);
@@ -95,7 +98,7 @@ bool spans_domains(Roster& roster) {
 
 }  // namespace
 
-bool is_at_rest(Pool& pool, const Shard& shard) {
+bool is_at_rest(const Pool& pool, const Shard& shard) {
   return shard.members.size() == 2 && std::ranges::all_of(shard.members, &Member::complete) &&
          std::ranges::all_of(shard.ousted, [&](const protocol::OustedCopy& copy) {
            return is_released(copy) && !pool.roster.at(copy.server).audible;
@@ -118,12 +121,13 @@ bool can_spare(Pool& pool, const Heap& heap, ShardIndex index, const Server& fro
 void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server& from, Server& to) {
   Shard shard = heap.record.shards[index];
   const std::uint64_t bytes = pool.shard_bytes(heap, index);
-  placer.book(from.id(), to, role_of(shard, from.id()), pool.shard_bytes_with_credit(heap, index));
+  placer.spread().note_move(role_of(shard, from.id()), from.id(), to.id());
+  book_transfer(pool, heap, to, pool.shard_bytes_with_credit(heap, index));
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
   heap.snapshots.note_new_copy(index, to.id());
   begin_move(shard, from.id(), to.id(), heap.next_epoch());
-  pool.catalog.set_shard(heap, index, std::move(shard));
+  pool.catalog.set_shard(heap, index, std::move(shard), "a move begins");
 }
 
 void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index) {
@@ -132,7 +136,7 @@ void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index) {
   placer.spread().note_move(Role::kPreferred, shard.members[0].server, shard.members[1].server);
   placer.spread().note_move(Role::kSecond, shard.members[1].server, shard.members[0].server);
   std::swap(shard.members[0], shard.members[1]);
-  pool.catalog.set_shard(heap, index, std::move(shard));
+  pool.catalog.set_shard(heap, index, std::move(shard), "its members trade roles");
 }
 
 void Repairer::review_heaps_on(const Server& server) {
@@ -156,7 +160,7 @@ void Repairer::note_fills(const Server& server) {
       Shard shard = heap->record.shards[fill.shard];
       finish_fill(shard, server.id(), fill.since, fill.source, heap->next_epoch(),
                   server.recorded_since(fill.heap, fill.shard));
-      pool_.catalog.set_shard(*heap, fill.shard, std::move(shard));
+      pool_.catalog.set_shard(*heap, fill.shard, std::move(shard), "a fill has ended");
       if (is_merge) heap->merges.insert(merge);
       review(fill.heap);
     } else if (const Server* source = pool_.roster.find(fill.source);
@@ -239,11 +243,11 @@ void Repairer::set_aside(Heap& heap, const protocol::LevelledShard& levelled) {
   }
   for (protocol::OustedCopy& copy : shard.ousted) {
     if (!shard.may_hold_unsaved(copy, levelled.saved_below_epoch)) continue;
-    copy.state = protocol::OustedCopy::State::kSetAside;
+    copy.phase = protocol::CopyPhase::kRollingBack;
     copy.cutoff = levelled.watermark;
     shard.epoch = heap.next_epoch();
   }
-  pool_.catalog.set_shard(heap, levelled.shard, std::move(shard));
+  pool_.catalog.set_shard(heap, levelled.shard, std::move(shard), "a new owner has levelled it");
   review(heap.id());
 }
 
@@ -267,7 +271,7 @@ void Repairer::note_idle(Heap& heap, const protocol::IdleEpochs& idle) {
     asked->second.answered = true;
     asked->second.never_written = idle.since <= 1;
   }
-  pool_.catalog.set_shard(heap, idle.shard, std::move(shard));
+  pool_.catalog.set_shard(heap, idle.shard, std::move(shard), "its owner has saved nothing");
   review(heap.id());
 }
 

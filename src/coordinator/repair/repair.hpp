@@ -16,7 +16,7 @@ namespace farheap::coordinator {
 
 /// Whether the shard has two complete members, and no other copy but released ones on silent
 /// servers.
-bool is_at_rest(Pool& pool, const protocol::Shard& shard);
+bool is_at_rest(const Pool& pool, const protocol::Shard& shard);
 
 /// Whether it is, and both members are heard.
 bool is_movable(Pool& pool, const protocol::Shard& shard);

@@ -97,7 +97,7 @@ void Restarts::send_briefing(const Server& server) {
   briefed_.at(server.id()).repeat_at = pool_.now + kBriefingRepeatedAfter;
 }
 
-bool is_probably_loading(Pool& pool, const Server& absent) {
+bool is_probably_loading(const Pool& pool, const Server& absent) {
   if (!absent.has_disk() || absent.up() || absent.forgotten || absent.superseded) return false;
   std::size_t restarted = 0;
   Instant until;
@@ -120,9 +120,10 @@ bool awaits_load(const Server& server, const Heap& heap, ShardIndex index) {
 
 void abandon_unloaded_copies(Pool& pool, Heap& heap) {
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    protocol::Shard shard = heap.record.shards[index];
-    if (!KeptCopies(pool, heap, index, shard).is_lost_without_unloaded()) continue;
-    for (const ServerId id : servers_in(shard)) {
+    const ShardFacts facts(pool, heap, index);
+    ShardPlan unchanged(facts);
+    if (!KeptCopies(facts, unchanged).is_lost_without_unloaded()) continue;
+    for (const ServerId id : servers_in(facts.shard())) {
       if (awaits_load(pool.roster.at(id), heap, index)) heap.abandoned_copies.emplace(index, id);
     }
   }
@@ -150,7 +151,7 @@ void waive_check(Pool& pool, Heap& heap, ShardIndex index) {
         fmt::format("an operator has given up the copy of shard {} of heap {} on server {}", index,
                     hex_id(heap.id()), hex_id(id)));
   }
-  pool.catalog.force_shard(heap, index, shard);
+  pool.catalog.set_shard(heap, index, shard, "its check is waived", Authority::kOperator);
   pool.catalog.when_stored([&pool, holders = servers_in(shard),
                             waiver = protocol::WaiveCheck{heap.id(), index, shard.epoch}] {
     for (const ServerId id : holders) {

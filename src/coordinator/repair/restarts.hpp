@@ -29,7 +29,7 @@ class Restarts {
 
 /// Whether a silent server probably lost power with the others, which are only now coming back.
 /// Replacing it would copy all that it is about to load.
-bool is_probably_loading(Pool& pool, const Server& absent);
+bool is_probably_loading(const Pool& pool, const Server& absent);
 
 /// Whether the server's copy did not load, and nobody has given it up. It may be sound, so it goes
 /// only if other copies suffice.

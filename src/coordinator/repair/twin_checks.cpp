@@ -17,6 +17,18 @@ bool has_settled(const Walks& walks) { return walks.last_at - walks.first_at >= 
 
 }  // namespace
 
+bool has_mended(const Roster& roster, const Server& leaver, const Server& member, const Heap& heap,
+                ShardIndex index) {
+  const auto& by_copy = leaver.assigned.walks.by_copy;
+  const auto found = by_copy.find({member.id(), heap.id(), index});
+  if (found == by_copy.end()) return false;
+  const Walks& walks = found->second;
+  // A process that has started since its last walk knows of no mend.
+  const bool has_given_up = has_settled(walks) && walks.first_at > member.joined_at &&
+                            !Cover(roster, heap, index).is_being_mended();
+  return walks.corrupt == 0 || has_given_up;
+}
+
 bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId heap,
                             ShardIndex index) {
   PartingWalks& walks = pool_.roster.at(leaver.id()).assigned.walks;
@@ -24,7 +36,7 @@ bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId hea
   const protocol::Member* member = checked.record.shards[index].find_member(leaver.id());
   // Only a member that serves can be walked.
   if (member == nullptr || !Cover(pool_.roster, checked, index).serves(*member))
-    return has_mended(walks, twin, heap, index);
+    return follow_mend(leaver, twin, checked, index);
   Walks& twins = walks.by_copy[{twin.id(), heap, index}];
   if (twins.corrupt == 0) return true;
   if (twins.corrupt) {
@@ -42,23 +54,15 @@ bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId hea
   return false;
 }
 
-bool TwinChecks::has_mended(const Server& member, HeapId heap, ShardIndex index) {
-  PartingWalks& walks = pool_.roster.at(member.id()).assigned.walks;
-  if (!has_mended(walks, member, heap, index)) return false;
-  walks.by_copy.erase({member.id(), heap, index});
+bool TwinChecks::follow_mend(const Server& leaver, const Server& member, const Heap& heap,
+                             ShardIndex index) {
+  PartingWalks& round = pool_.roster.at(leaver.id()).assigned.walks;
+  if (!has_mended(pool_.roster, leaver, member, heap, index)) {
+    ask(round, member, heap.id(), index);
+    return false;
+  }
+  if (&leaver == &member) round.by_copy.erase({member.id(), heap.id(), index});
   return true;
-}
-
-bool TwinChecks::has_mended(PartingWalks& round, const Server& member, HeapId heap,
-                            ShardIndex index) {
-  const Walks& walks = round.by_copy[{member.id(), heap, index}];
-  const Cover cover(pool_.roster, *pool_.catalog.find(heap), index);
-  // A process that has started since its last walk knows of no mend.
-  const bool has_given_up =
-      has_settled(walks) && walks.first_at > member.joined_at && !cover.is_being_mended();
-  if (walks.corrupt == 0 || has_given_up) return true;
-  ask(round, member, heap, index);
-  return false;
 }
 
 void TwinChecks::ask(PartingWalks& round, const Server& server, HeapId heap, ShardIndex index) {

@@ -9,20 +9,24 @@
 
 namespace farheap::coordinator {
 
+/// Whether, by the walks that were asked for on `leaver`'s account, `member` has mended all that it
+/// can. `leaver` has an ousted copy, or is `member` itself if all such copies are about to go.
+bool has_mended(const Roster& roster, const Server& leaver, const Server& member, const Heap& heap,
+                ShardIndex index);
+
 class TwinChecks {
  public:
   explicit TwinChecks(Pool& pool) : pool_(pool) {}
 
   /// Takes the shard's check a step further.
   bool has_passed(const Server& leaver, const Server& twin, HeapId heap, ShardIndex index);
-  /// The same, for a member that is about to lose the shard's ousted copies.
-  bool has_mended(const Server& member, HeapId heap, ShardIndex index);
+  /// Asks for the walks that `has_mended` goes by, and returns its answer.
+  bool follow_mend(const Server& leaver, const Server& member, const Heap& heap, ShardIndex index);
   void digest_arrived(const Server& server, const protocol::Digest& digest);
   /// Forgets the checks of servers that are no longer up, or no longer leaving.
   void tick();
 
  private:
-  bool has_mended(PartingWalks& round, const Server& member, HeapId heap, ShardIndex index);
   void ask(PartingWalks& round, const Server& server, HeapId heap, ShardIndex index);
 
   Pool& pool_;

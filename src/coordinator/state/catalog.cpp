@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/check.hpp"
-#include "coordinator/state/cover.hpp"
 #include "coordinator/state/pool.hpp"
+#include "coordinator/state/shard_invariants.hpp"
 #include "coordinator/state/spans.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/disk_id.hpp"
@@ -219,21 +219,18 @@ void Catalog::rename(Heap& heap, std::string name) {
   names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
 }
 
-void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard) {
-  const ServerId holder = Cover(roster_, heap, index, shard).find_squandered_copy();
-  if (holder == 0) return force_shard(heap, index, std::move(shard));
-  actions_.events.push_back(
-      fmt::format("{}: shard {} of heap {} cannot spare its copy on server {}, and stays as it is",
-                  kRefusedChange, index, hex_id(heap.id()), hex_id(holder)));
-}
-
-void Catalog::force_shard(Heap& heap, ShardIndex index, Shard shard) {
+void Catalog::set_shard(Heap& heap, ShardIndex index, Shard shard, std::string_view reason,
+                        Authority authority) {
   if (shard == heap.record.shards[index]) return;
+  const std::string breach = find_breach(roster_, heap, index, shard, authority);
+  if (!breach.empty()) {
+    actions_.events.push_back(fmt::format("{}: shard {} of heap {} stays as it is, though {}: {}",
+                                          kRefusedChange, index, hex_id(heap.id()), reason,
+                                          breach));
+    return;
+  }
   HeapRecord& record = edit(heap);
   Shard& current = record.shards[index];
-  FARHEAP_CHECK(shard.members.size() >= 2);
-  FARHEAP_CHECK(shard.has_earliest_writes() || !current.has_earliest_writes() ||
-                (current.lost && shard.ousted.empty()));
   // A new owner that has read the members' tails must learn if an ousted copy adds to them.
   if (!same_members(shard, current) || shard.pulls_from_ousted() != current.pulls_from_ousted()) {
     shard.epoch = record.epoch;

@@ -34,6 +34,9 @@ using protocol::ShardIndex;
 /// Starts the log's line for a change that the leader should never have drafted.
 inline constexpr std::string_view kRefusedChange = "internal error";
 
+/// Who asks for a change. Only an operator may give up a copy that its shard cannot spare.
+enum class Authority : std::uint8_t { kLeader, kOperator };
+
 /// A run of events, each within a second of the last unless that said otherwise.
 class Streak {
  public:
@@ -170,10 +173,10 @@ class Catalog {
   /// The same, and the heap's records that are not yet published never will be.
   HeapRecord& retract(Heap& heap);
   void rename(Heap& heap, std::string name);
-  /// Changes nothing, and logs why, if the shard would lose a copy that it cannot spare.
-  void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
-  /// The same without that check, for copies that an operator has given up.
-  void force_shard(Heap& heap, ShardIndex index, protocol::Shard shard);
+  /// A change that would breach an invariant (shard_invariants.hpp) is not made, but logged with
+  /// its reason.
+  void set_shard(Heap& heap, ShardIndex index, protocol::Shard shard, std::string_view reason,
+                 Authority authority = Authority::kLeader);
   /// From then on, no acknowledgement of an unsaved write counts.
   void end_epoch(Heap& heap, ShardIndex index);
   void remove(Heap& heap);

@@ -4,21 +4,12 @@
 
 #include "coordinator/state/pool.hpp"
 #include "coordinator/state/spans.hpp"
-#include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
 
+using protocol::CopyPhase;
 using protocol::Member;
 using protocol::Shard;
-
-namespace {
-
-bool has_released_copy(const Shard& shard, ServerId id) {
-  const protocol::OustedCopy* copy = shard.find_ousted(id);
-  return copy != nullptr && is_released(*copy);
-}
-
-}  // namespace
 
 bool Cover::is_sound(ServerId id) const {
   return server(id).up() && !server(id).unreachable && !doubts_copy(server(id), heap_, index_);
@@ -68,8 +59,7 @@ bool Cover::holds_since(Epoch since, const protocol::ServerTest& counts) const {
 }
 
 bool Cover::can_spare(ServerId holder, Epoch since) const {
-  const bool may_be_needed =
-      awaits_mend() || (heap_.maybe_unmended.contains(index_) && count_serving() > 0);
+  const bool may_be_needed = awaits_mend() || (maybe_unmended_ && count_serving() > 0);
   if (may_be_needed && !server(holder).given_up()) return false;
   return std::ranges::all_of(servers_in(shard_), [&](ServerId next_to_fail) {
     const auto is_left = [&](ServerId id) {
@@ -92,7 +82,8 @@ ServerId Cover::find_squandered_copy() const {
   if (before.lost && shard_.ousted.empty() && shard_.lost) return 0;  // It is lost for good.
   for (const ServerId id : servers_in(before)) {
     const bool goes = earliest_held(shard_, id) > earliest_held(before, id) ||
-                      (has_released_copy(shard_, id) && !has_released_copy(before, id));
+                      (shard_.phase_of(id) == CopyPhase::kReleased &&
+                       before.phase_of(id) != CopyPhase::kReleased);
     if (goes && !has_nothing_to_give(id) && !can_spare(id, earliest_held(before, id))) return id;
   }
   return 0;

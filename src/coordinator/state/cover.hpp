@@ -12,9 +12,17 @@ namespace farheap::coordinator {
 class Cover {
  public:
   /// `shard` is the heap's shard of that index, or a draft of it. It may change between calls.
-  Cover(Roster& roster, const Heap& heap, ShardIndex index, const protocol::Shard& shard)
-      : roster_(roster), heap_(heap), index_(index), shard_(shard) {}
-  Cover(Roster& roster, const Heap& heap, ShardIndex index)
+  /// `maybe_unmended` stands in for the heap's note of that name.
+  Cover(const Roster& roster, const Heap& heap, ShardIndex index, const protocol::Shard& shard,
+        bool maybe_unmended)
+      : roster_(roster),
+        heap_(heap),
+        index_(index),
+        shard_(shard),
+        maybe_unmended_(maybe_unmended) {}
+  Cover(const Roster& roster, const Heap& heap, ShardIndex index, const protocol::Shard& shard)
+      : Cover(roster, heap, index, shard, heap.maybe_unmended.contains(index)) {}
+  Cover(const Roster& roster, const Heap& heap, ShardIndex index)
       : Cover(roster, heap, index, heap.record.shards[index]) {}
 
   /// Whether the server is up, and nothing speaks against its copy.
@@ -46,10 +54,11 @@ class Cover {
   /// By proof, by its own word, or because an operator has written it off.
   bool has_nothing_to_give(ServerId holder) const;
 
-  Roster& roster_;
+  const Roster& roster_;
   const Heap& heap_;
   const ShardIndex index_;
   const protocol::Shard& shard_;
+  const bool maybe_unmended_;
 };
 
 }  // namespace farheap::coordinator

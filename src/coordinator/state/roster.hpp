@@ -218,6 +218,7 @@ class Roster {
   Server* find(ServerId id);
   /// For a server that a record names. Those are never forgotten.
   Server& at(ServerId id) { return servers_.at(id); }
+  const Server& at(ServerId id) const { return servers_.at(id); }
   std::map<ServerId, Server>& servers() { return servers_; }
   std::size_t audible_count() const;
   /// How many servers it both hears and reaches, for the election. Hearing any counts for one.

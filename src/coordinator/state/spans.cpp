@@ -84,8 +84,7 @@ void detach_released_copies(Shard& shard) {
 
 void list_as_released(const Shard& shard, const OustedCopy& whole, protocol::OustedCopies& list) {
   const auto add = [&](Epoch since, Epoch until) {
-    list.push_back(
-        {whole.server, since, until, OustedCopy::State::kSetAside, protocol::kReleasedCutoff});
+    list.push_back({whole.server, since, until, protocol::CopyPhase::kReleased});
   };
   if (!protocol::has_disk(whole.server)) return add(0, whole.until);
   for (const OustedCopy& span : shard.ousted) {
@@ -167,9 +166,9 @@ void give_up_old_copies(Shard& shard) {
 
 void mark_returned_copies(Shard& shard) {
   for (OustedCopy& copy : shard.ousted) {
-    if (copy.state == OustedCopy::State::kSetAside) continue;
-    copy.state = OustedCopy::State::kRolledBack;
-    copy.cutoff = protocol::kReturnedCutoff;
+    if (is_set_aside(copy.phase)) continue;
+    copy.phase = protocol::CopyPhase::kReturned;
+    copy.cutoff.reset();
   }
 }
 

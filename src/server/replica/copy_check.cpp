@@ -159,8 +159,8 @@ bool CopyCheck::is_settled(const Doubt& doubt) const {
   if (owners_word_ != Version{} && doubt.reach >= owners_word_) return true;
   // All that was saved above a cutoff has been written again without this copy.
   const protocol::OustedCopy* ousted = shard_.find_ousted(self_);
-  if (ousted != nullptr && ousted->state != protocol::OustedCopy::State::kAsOusted &&
-      ousted->until >= doubt.until && doubt.reach >= ousted->cutoff) {
+  if (ousted != nullptr && ousted->cutoff && ousted->until >= doubt.until &&
+      doubt.reach >= *ousted->cutoff) {
     return true;
   }
   Epoch until = std::min(doubt.until, superseded_since());

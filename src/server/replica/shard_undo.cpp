@@ -270,8 +270,9 @@ void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, proto
   for (const protocol::OustedCopy& copy : shard.ousted) {
     if (copy.server != self) continue;
     credited = credited || extends_span(copy.since, copy.until);
-    if (copy.state == protocol::OustedCopy::State::kSetAside && !is_released(copy))
-      cutoff = std::max(copy.cutoff, saved_);
+    // A recalled copy takes nothing back, and its report shows that it still exists.
+    if (copy.phase == protocol::CopyPhase::kRollingBack || is_recalled(copy))
+      cutoff = std::max(copy.cutoff.value_or(protocol::Version{UINT64_MAX, UINT64_MAX}), saved_);
   }
   if (credited) no_undo_through_ = std::max(no_undo_through_, pulled_unsaved_through_);
 

@@ -217,7 +217,7 @@ TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {
   check.hear(3, ousted);
   EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kSound);
 
-  shard.ousted[0].state = protocol::OustedCopy::State::kSetAside;
+  shard.ousted[0].phase = protocol::CopyPhase::kRollingBack;
   EXPECT_FALSE(compare().wanted_tail(3));
 }
 
