@@ -154,9 +154,7 @@ bool Background::run_own_work(Instant now) {
     std::exchange(alarm_, nullptr)();
   }
   worked = chores_.poll() || worked;
-  if (!jobs_.step(now)) return worked;
-  jobs_worked_at_.store(now, std::memory_order_relaxed);
-  return true;
+  return jobs_.step(now) || worked;
 }
 
 bool Background::run_errands() {

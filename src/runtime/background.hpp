@@ -14,6 +14,7 @@
 
 #include "base/clock.hpp"
 #include "farheap/task.hpp"
+#include "runtime/demand.hpp"
 #include "runtime/job.hpp"
 #include "runtime/partitions/roster.hpp"
 #include "runtime/stream_roles.hpp"
@@ -42,9 +43,7 @@ class Background {
   transport::EventLoop& loop() { return streams_.loop(); }
   /// Whether this thread's work now takes time from queries.
   bool is_relieved() const { return is_relieved_.load(std::memory_order_relaxed); }
-  /// When a plain job, such as eviction, last did anything.
-  Instant jobs_worked_at() const { return jobs_worked_at_.load(std::memory_order_relaxed); }
-  const Roster& roster() const { return roster_; }
+  Demand& demand() { return demand_; }
 
   /// Makes sure that the job is stepped within a few milliseconds. Nearly free if it already is.
   void keep_awake(Job& job) {
@@ -101,6 +100,7 @@ class Background {
   std::atomic<std::thread::id> id_;
   std::atomic<bool> is_relieved_{false};
   std::atomic<bool> stopping_{false};
+  Demand demand_;
 
   alignas(kCacheLineBytes) std::mutex errands_mutex_;
   std::condition_variable called_;
@@ -109,7 +109,6 @@ class Background {
 
   // The thread's own.
   JobList jobs_;
-  std::atomic<Instant> jobs_worked_at_{};
   TaskGroup chores_;
   Actions calls_;
   Instant alarm_at_ = Instant::max();

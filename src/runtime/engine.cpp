@@ -229,10 +229,12 @@ void Engine::follow_memory_limit() {
 }
 
 Log::Appender Engine::append_to(Queue queue) {
+  background_.demand().note();
   return {store_.log, queue, evicting(thread_number()).home};
 }
 
 Entry* Engine::try_allocate(const Allocation& wanted) {
+  background_.demand().note();
   const std::uint32_t thread = thread_number();
   const auto from = [&](Queue queue, Urgency urgency) {
     return store_.log.try_allocate(queue, urgency, evicting(thread).home, wanted.space, wanted.key,

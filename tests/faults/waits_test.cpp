@@ -192,7 +192,7 @@ TEST_F(Waits, WritesAreSavedAroundAGuardThatAnEarlierFlushWaitsFor) {
   std::async(std::launch::async, [&] { EXPECT_THROW(heap().flush(), Unavailable); }).get();
   later.put(1, 4);
   pushed.push_back(5);
-  runtime::core_of(later.space()).heap().barrier().flush_unguarded(60s);
+  runtime::core_of(later.space()).heap().barrier().flush({runtime::Flush::Scope::kUnguarded});
 
   Heap next = open_heap({.take_over = true, .wait_for_owner = Milliseconds(0)});
   EXPECT_EQ(next.root<Counts>("later").get(1), 4);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/units.hpp"
+#include "runtime/demand.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -38,10 +39,10 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   bool is_awaited(const Entry& entry) const override { return pass.awaits(entry, *this); }
   void on_awaited_moved(std::string_view /*key*/) override {}
 
-  void start_with_dirty(std::uint64_t count) {
+  void start_with_dirty(std::uint64_t count, std::size_t bytes = 8) {
     for (std::uint64_t key = 0; key < count; ++key) {
       const std::string_view name(reinterpret_cast<const char*>(&key), sizeof key);
-      Entry& entry = *store.log.try_allocate(Queue::kMain, Urgency::kNormal, 0, space, name, 8);
+      Entry& entry = *store.log.try_allocate(Queue::kMain, Urgency::kNormal, 0, space, name, bytes);
       entry.change_locked(State::kDirty, State::kWriter);
       store.dirty.set(entry);
       entries.push_back(&entry);
@@ -120,6 +121,30 @@ TEST_F(DirtyPassTest, TheTaskDoesNotSpreadAModestPassOverTheWholeSchedule) {
   start_with_dirty(100'000);
   while (!pass.is_done()) pass.advance(Duty::kWhatIsDue, now += 10us);
   EXPECT_NEAR((now - began) / 1.0ms, 100, 5);
+}
+
+TEST_F(DirtyPassTest, TheTaskPacesLargeValuesByTheirBytes) {
+  start_with_dirty(10'000, 2'000);
+  while (!pass.is_done()) pass.advance(Duty::kWhatIsDue, now += 10us);
+  EXPECT_NEAR((now - began) / 1.0ms, 60, 5);
+}
+
+TEST_F(DirtyPassTest, TheTaskSavesASmallPassWithoutARest) {
+  start_with_dirty(900);
+  while (pass.has_work(Duty::kWhatIsDue, now)) pass.advance(Duty::kWhatIsDue, now);
+  EXPECT_TRUE(pass.is_done());
+}
+
+TEST(DemandTest, GoesOnOnlyWhileItIsNoted) {
+  Demand demand;
+  Instant now = Clock::now();
+  EXPECT_FALSE(demand.goes_on(now));
+  for (int miss = 0; miss < 100; ++miss) {
+    demand.note();
+    for (int look = 0; look < 4; ++look) ASSERT_TRUE(demand.goes_on(now += 100us));
+  }
+  demand.goes_on(now += Demand::kLull);
+  EXPECT_FALSE(demand.goes_on(now += Demand::kLull));
 }
 
 TEST_F(DirtyPassTest, TheTaskTakesOverFromAKeeperThatLeaves) {

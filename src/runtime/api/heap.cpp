@@ -157,7 +157,7 @@ bool stays_in_update(CoreHeap& heap) {
   const Instant deadline = Clock::now() + heap.timeout();
   heap.start_flush();
   if (gate.drain([&] { return Clock::now() >= deadline; })) return false;
-  heap.barrier().try_save_objects_alone();
+  heap.try_save_objects_alone();
   return true;
 }
 
@@ -282,7 +282,9 @@ void Heap::close_quietly() noexcept {
     const runtime::ErrorsUnheard by_the_caller;
     try {
       // A flush would wait for the caller's own write guard.
-      if (was_guarded || (guarded && writing)) return runtime::flush_unguarded(core_of(*heap_));
+      if (was_guarded || (guarded && writing)) {
+        return core_of(*heap_).barrier().flush({runtime::Flush::Scope::kUnguarded});
+      }
       if (guarded) return save_writes_and_frees(owned());
       const QuietSave outcome = save_and_seal_quietly(core_of(*heap_));
       is_still_in_use = outcome == QuietSave::kStillInUse;

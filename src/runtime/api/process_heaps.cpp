@@ -188,14 +188,6 @@ OpenHeaps copy_of_open_heaps() {
   return *open_heaps;
 }
 
-void flush_unguarded(CoreHeap& heap) {
-  heap.barrier().queue_unguarded([&](FunctionRef<bool()> is_done) {
-    heap.wait_for_task(is_done);
-    return true;
-  });
-  heap.save_queued();
-}
-
 bool flush_or_report(CoreHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   constexpr const char* kWentToLostShard = "some went to a shard that has lost every copy";
@@ -204,7 +196,7 @@ bool flush_or_report(CoreHeap& heap) noexcept {
   try {
     if (AbandonedPins::is_exiting()) revoked_calls = revoke_stuck_calls(heap);
     if (waits_for_unfinished_write(heap)) {
-      flush_unguarded(heap);
+      heap.barrier().flush({Flush::Scope::kUnguarded});
       report_loss(heap, "the program exited while it was changing an object under a write guard");
       return false;
     }
@@ -219,7 +211,7 @@ bool flush_or_report(CoreHeap& heap) noexcept {
                   "it was taken over or removed, or a heap that it may share pointers with was");
     }
   } catch (const Unavailable&) {
-    const bool is_pool_at_fault = !heap.barrier().try_save_objects_alone();
+    const bool is_pool_at_fault = !heap.try_save_objects_alone();
     if (!heard) {
       report_loss(heap, is_pool_at_fault
                             ? "the pool did not save them in time"

@@ -20,7 +20,5 @@ OpenHeaps copy_of_open_heaps();
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.
 bool flush_or_report(CoreHeap& heap) noexcept;
-/// Saves all that no write guard holds, for as long as the pool keeps saving.
-void flush_unguarded(CoreHeap& heap);
 
 }  // namespace farheap::runtime

@@ -335,18 +335,42 @@ JournalCredit::Needs CoreHeap::needs_of_journal_credit() {
 }
 
 bool CoreHeap::save_unguarded() {
-  const auto wait_for = [this](FunctionRef<bool()> is_done) {
-    wait_until([&] { return outbox_.has_failed() || is_done(); });
-    return !outbox_.has_failed();
-  };
+  const auto whole = barrier_.start(Flush::Scope::kEverything);
   // The barrier may need a container's lock, whose holder waits for this.
-  const Instant deadline = Clock::now() + 1s;
-  barrier_.queue_to_regain_credit([&](FunctionRef<bool()> is_done) {
-    wait({.ready = [&] { return outbox_.has_failed() || is_done(); }, .deadline = deadline});
-    return !outbox_.has_failed();
-  });
+  wait({.ready =
+            [&] {
+              return outbox_.has_failed() || *whole != Unlinks::kUnsaved || barrier_.is_held_up();
+            },
+        .deadline = Clock::now() + 1s});
+  try {
+    if (!outbox_.has_failed()) barrier_.flush({Flush::Scope::kObjectsAndErasures});
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // The pool is out of reach, and the barrier goes on.
+  }
   const Ticket ticket = outbox_.seal();
-  return wait_for([&] { return outbox_.is_saved(ticket); });
+  wait_until([&] { return outbox_.has_failed() || outbox_.is_saved(ticket); });
+  return !outbox_.has_failed();
+}
+
+bool CoreHeap::try_save_objects_alone() try {
+  if (!barrier_.guard_waits().is_held_up() && !outbox_.is_saved(outbox_.seal())) return false;
+  barrier_.flush({Flush::Scope::kObjects});
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+void CoreHeap::start_flush() {
+  barrier_.start(Flush::Scope::kEverything);
+  outbox_.seal();
+}
+
+bool CoreHeap::is_ending() {
+  const auto is_shut = [this](HeapGate::Keeper keeper) {
+    return gate().stage(keeper) >= HeapGate::Stage::kSifting;
+  };
+  return is_shut(HeapGate::Keeper::kClose) || is_shut(HeapGate::Keeper::kHandover) ||
+         AbandonedPins::is_exiting();
 }
 
 bool CoreHeap::help(Instant now, Helper helper) {

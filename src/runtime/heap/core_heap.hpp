@@ -69,7 +69,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool is_guarded_by_caller(const Space& only) const override { return holds_guard(&only); }
   void save_all() override { barrier_.flush(); }
   void flush() override;
-  void start_flush() override { barrier_.flush_unguarded({}); }
+  void start_flush() override;
   void save_queued() override;
   void end_batch() override { outbox_.seal(); }
   void precede_all_with(client::WriteBatch writes) override {
@@ -180,6 +180,9 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   std::uint64_t lost_writes() const { return session_->stats().runs_to_lost_shards + lost_writes_; }
   /// The same for what is there for one key's shard.
   void save_queued(std::uint64_t hash);
+  /// After a flush has timed out: saves the objects that no guard holds, though a container's
+  /// attachment may be stuck. False if it is the pool that is stuck.
+  bool try_save_objects_alone();
 
   HeapStats stats();
   Residency residency();
@@ -214,6 +217,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void flush_attachments() override;
   void around_saving(FunctionRef<void()> save) override;
   std::uint64_t flushable_bytes() override;
+  bool is_ending() override;
   bool is_behind_clear(const GuardWaits* waits) const override {
     return catalog_->is_behind_clear(waits);
   }

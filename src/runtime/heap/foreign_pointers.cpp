@@ -106,7 +106,7 @@ std::function<Unlinks()> ForeignPointers::save_other_holders() {
     if (member->heap_.outbox().has_failed()) {
       member->give_up_removals();
     } else if (member->has_unsaved_removals(objects_hold)) {
-      rounds.push_back(member->heap_.barrier().start_saving_writes());
+      rounds.push_back(member->heap_.barrier().start(Flush::Scope::kWrites));
     }
   }
   return [rounds = std::move(rounds)] {

@@ -192,7 +192,7 @@ void CoreSpace::save_all() {
   std::optional<std::string> keys = dirty_keys_.take();
   // A held erasure must follow the whole heap's earlier writes.
   has_held_erasures() ? heap_.barrier().flush()
-                      : heap_.barrier().flush_container(*this, std::move(keys));
+                      : heap_.barrier().flush({Flush::Scope::kContainer, this, std::move(keys)});
   undo.cancel();
   Writes covered = Writes::kSaving;
   writes_.compare_exchange_strong(covered, Writes::kSaved);

@@ -126,8 +126,11 @@ void CoreSpace::save_all_even_under_pins() {
   if (Caller::current().write_pins() == 0) return save_all();
   check_open();
   if (writes_ == Writes::kSaved) return;
-  heap_.barrier().flush_aside(
-      *this, [this](std::string_view key) { return try_save_first_past_callback(key); });
+  heap_.barrier().flush({.scope = Flush::Scope::kContainer,
+                         .container = this,
+                         .try_save_held = [this](std::string_view key) {
+                           return try_save_first_past_callback(key);
+                         }});
 }
 
 // It cannot wait, so it takes what room and credit it needs, whether or not they are to be had.

@@ -65,7 +65,6 @@ class Roster {
   /// Whether every core has a thread that takes turns, and turns are coming steadily. Any work of
   /// the background thread then takes a core from one of them.
   bool fills_cores(Instant now) const { return call_roll(now, now).fills_cores; }
-  bool has_keepers(Instant now) const { return call_roll(now, now).present != 0; }
 
  private:
   static constexpr std::size_t kSeats = 64;

@@ -18,6 +18,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -27,6 +28,7 @@
 #include "runtime/interface/plain_free.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/write_back/dirty_pass.hpp"
+#include "runtime/write_back/flush.hpp"
 #include "runtime/write_back/held_erasures.hpp"
 #include "runtime/write_back/outbox.hpp"
 #include "runtime/write_back/plain_writes.hpp"
@@ -43,6 +45,11 @@ class Barrier {
     /// Waits for as long as the pool keeps saving. Throws if it stops, or the heap is not ours,
     /// or one of `guard_waits` lasts for the timeout.
     virtual void wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) = 0;
+    /// As `OpenHeap`.
+    virtual void wait_for_task(FunctionRef<bool()> is_done, const GuardWaits* its_waits) = 0;
+    virtual void save_queued() = 0;
+    /// Whether a close, a handover or an exit is waiting for the flush.
+    virtual bool is_ending() = 0;
     /// Has each container write what it keeps outside its objects.
     virtual void flush_attachments() = 0;
     /// Runs `save`, which covers every write that has ended.
@@ -66,29 +73,12 @@ class Barrier {
   Barrier(Host& host, Store& store, const void* group, Outbox& outbox, Background& background,
           Job& job, std::size_t partitions);
 
-  /// Returns when every write that ended before the call is saved.
-  void flush();
-  /// The same for one container's writes, but not its held erasures. `keys`, if given, are all its
-  /// dirty ones, as `DirtyKeys` lists them.
-  void flush_container(SavedContainer& container, std::optional<std::string> keys);
-  /// The same for a caller that a round may be waiting for. `try_save_held` is offered each object
-  /// that is being written.
-  void flush_aside(SavedContainer& container,
-                   FunctionRef<bool(std::string_view key)> try_save_held);
-  /// Starts to save every write that has ended. It releases no erasure, so it waits for no other
-  /// heap.
-  std::shared_ptr<const std::atomic<Unlinks>> start_saving_writes();
-  /// Puts in the outbox whatever a barrier can without waiting for a write pin, such as the
-  /// caller's. `wait_for` does each wait, and returns false to give up.
-  void queue_unguarded(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
-  /// Waits a while for that to be done and saved.
-  void flush_unguarded(Duration patience);
-  /// Like `queue_unguarded`, but no `update` holds it up either, and it includes the erasures from
-  /// temporaries. For a task of the library's.
-  void queue_to_regain_credit(FunctionRef<bool(FunctionRef<bool()> is_done)> wait_for);
-  /// After a flush has timed out: saves the objects that no guard holds, though a container's
-  /// attachment may be stuck. False if it is the pool that is stuck.
-  bool try_save_objects_alone();
+  /// Returns when all that is wanted is saved.
+  void flush(const Flush& wanted = {});
+  /// Starts one of `kEverything` or `kWrites`, and does not wait. The result may outlast the heap.
+  std::shared_ptr<const std::atomic<Unlinks>> start(Flush::Scope scope);
+  /// Whether the barrier that is running waits for a guard or an `update`.
+  bool is_held_up() const { return waiting_for_guard_ || guard_waits_.is_held_up(); }
   [[noreturn]] static void throw_held_up_by_guard();
 
   /// Lists an erasure, once the caller's write pins have ended. Returns its serial number.
@@ -124,67 +114,75 @@ class Barrier {
   bool is_in_own_task() const;
 
  private:
+  using Scope = Flush::Scope;
+  using TrySaveHeld = decltype(Flush::try_save_held);
+  static constexpr std::size_t kEntriesPerTurn = 512;
+
+  /// One flush, as the barrier's task runs it.
   struct Round {
-    explicit Round(ListedBytes& account) : unsaved(account) {}
+    Round(Flush wanted, ListedBytes& account) : flush(std::move(wanted)), unsaved(account) {}
     void end();
+    bool has_ended() const { return *outcome != Unlinks::kUnsaved; }
     /// Blocks the thread. True if the round has ended.
     bool sleep_for(Duration longest);
 
-    /// Null for the whole heap. Otherwise the round is only a pass, which leaves some `unsaved`.
-    SavedContainer* only = nullptr;
+    const Flush flush;
+    /// One container's round is only a pass, which leaves these to its caller.
     ObjectList unsaved;
-    /// It saves only what no guard holds, so it too may go ahead of a round that waits for one.
-    bool skips_guarded = false;
     /// Only while nobody has asked for it. It then leaves the erasures that are too young.
     std::optional<Instant> unasked_at;
-    /// Only for `start_saving_writes`, whose caller may outlast the heap.
-    std::shared_ptr<std::atomic<Unlinks>> writes_saved;
-    std::atomic<bool> done{false};
+    const std::shared_ptr<std::atomic<Unlinks>> outcome =
+        std::make_shared<std::atomic<Unlinks>>(Unlinks::kUnsaved);
     std::exception_ptr error;
     std::mutex sleepers_mutex;
     std::condition_variable ended;
   };
 
-  std::shared_ptr<Round> request();
+  void flush_container(const Flush& wanted);
+  void flush_unguarded();
+  void flush_aside(const Flush& wanted);
+  /// Callers share a round of the whole heap that has yet to start.
+  std::shared_ptr<Round> request(Scope scope, SavedContainer* container = nullptr);
   void enqueue_locked(std::shared_ptr<Round> round);
   void await(Round& round);
   void sleep_while_others_save(Round& round);
-  std::int64_t most_held_bytes() const;
-  bool is_worth_its_cost(Duration held_for) const;
-  bool has_young_plain_free(Instant now) const;
-
   void run_rounds();
   void run(Round& round);
+  void save_writes(const Flush& wanted);
+  std::shared_ptr<Round> take_round_that_may_pass(bool waits_for_guard);
   void note_first_plain_write();
-  void admit_those_behind_ended_clears();
-  void save_heap(Round& round);
-  void set_aside(std::deque<ObjectList>& erasures, Instant now, ObjectList& unsaved);
-  void save_writes(ObjectList& unsaved);
-  void follow_other_heaps(const std::deque<ObjectList>& erasures);
-  void await_unlinks_elsewhere();
-  bool try_drop_erasure(const ListedObject& erasure);
-  void release(std::deque<ObjectList>& erasures);
-  /// It lists in `unsaved` those that have moved, or are being written.
-  void pass_over_dirty(const SavedContainer* only, ObjectList& unsaved,
-                       DirtyPass::Extra extra = {});
-  bool has_moved();
-  void save_some_moved(ObjectList& later);
-  void warm(const ObjectList& list) const;
-  /// It moves those of `released_last_` to `put_off`, if that is given.
-  void save_listed(ObjectList& list, std::uint32_t wanted_state, ObjectList* put_off = nullptr);
-  bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
   void wait_for(FunctionRef<bool()> ready);
   void wait_for_guard(FunctionRef<bool()> try_save);
-  std::shared_ptr<Round> take_round_that_may_pass(bool waits_for_guard);
-  void save_unguarded(ObjectList& unsaved);
-  void save_unguarded_objects(ObjectList& unsaved, DirtyPass::Extra extra = {});
-  /// The same in the caller's task, beside any round.
-  void save_objects_aside(DirtyPass::Extra extra);
-  void run_aside(FunctionRef<void(ObjectList& unsaved)> pass);
   /// Call it while handling `Unavailable`.
   [[noreturn]] void rethrow_after_guard_wait();
   void wait_for_room();
   void wait_until_saved();
+
+  // In barrier_saving.cpp. They only fill the outbox.
+  void save_dirty(const Flush& wanted);
+  /// It lists in `unsaved` those that have moved, or are being written.
+  void pass_over_dirty(const Flush& wanted, ObjectList& unsaved);
+  DirtyPass::Duty duty_at(Instant now);
+  bool has_moved();
+  void save_some_moved(ObjectList& later);
+  void save_leftovers(const Flush& wanted, ObjectList& unsaved);
+  void warm(const ObjectList& list) const;
+  /// It moves those of `released_last_` to `put_off`, if that is given.
+  void save_listed(ObjectList& list, std::uint32_t wanted_state,
+                   const TrySaveHeld& try_save_held = nullptr, ObjectList* put_off = nullptr);
+  bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
+
+  // In barrier_erasures.cpp.
+  void save_heap(Round& round);
+  void admit_those_behind_ended_clears();
+  void set_aside(std::deque<ObjectList>& erasures, Instant now);
+  void follow_other_heaps(const std::deque<ObjectList>& erasures);
+  void await_unlinks_elsewhere();
+  bool try_drop_erasure(const ListedObject& erasure);
+  void release(std::deque<ObjectList>& erasures);
+  std::int64_t most_held_bytes() const;
+  bool is_worth_its_cost(Duration held_for) const;
+  bool has_young_plain_free(Instant now) const;
 
   const ProcessMark process_;
   Host& host_;

@@ -22,6 +22,9 @@ constexpr Duration kMostLag = 200ms;
 constexpr Duration kLongestTimePerStep = 120us;
 // The task has a core of its own, so it slows to no less than about half of its full speed.
 constexpr Duration kLongestTimePerStepOfTheTask = 16us;
+constexpr Duration kLongestTimePerByteOfTheTask = 3ns;
+// It saves this much at once, so that a small pass never waits.
+constexpr Duration kHeadStartOfTheTask = 1ms;
 // A keeper's slice has one more step for each such lag. At the last, the barrier's task joins in.
 constexpr Duration kLagPerStep = 20ms;
 constexpr std::int64_t kMostStepsInATurn = 5;
@@ -47,7 +50,8 @@ DirtyPass::DirtyPass(Store& store, const void* group, const Outbox& outbox, std:
 void DirtyPass::start(const SavedContainer* only, Extra extra, Instant now) {
   only_ = only;
   extra_ = extra;
-  started_ = task_rests_until_ = now;
+  started_ = now;
+  task_rests_until_ = now - kHeadStartOfTheTask;
   stage_ = Stage::kStarting;
   deal_cards();
   PartitionSet unfinished = 0;
@@ -142,8 +146,10 @@ void DirtyPass::advance(Duty duty, Instant now) {
   if (part == nullptr) return;
   const bool has_time = duty == Duty::kWhatIsDue && now < part->late_at.load() + kLagPerStep;
   const std::size_t steps = has_time ? kStepsOfTheTaskOnSchedule : kStepsOfTheTask;
-  if (try_advance(*part, steps))
-    task_rests_until_ += static_cast<std::int64_t>(steps) * kLongestTimePerStepOfTheTask;
+  if (const std::optional<std::size_t> bytes = try_advance(*part, steps)) {
+    task_rests_until_ += std::max(static_cast<std::int64_t>(steps) * kLongestTimePerStepOfTheTask,
+                                  static_cast<std::int64_t>(*bytes) * kLongestTimePerByteOfTheTask);
+  }
 }
 
 bool DirtyPass::save_if_due(const Turn& turn) {
@@ -187,19 +193,20 @@ bool DirtyPass::try_help_with(Part& part, std::size_t steps) {
   return true;
 }
 
-bool DirtyPass::try_advance(Part& part, std::size_t steps) {
+std::optional<std::size_t> DirtyPass::try_advance(Part& part, std::size_t steps) {
   const PartitionSet itself = only_bit(static_cast<std::size_t>(&part - parts_.data()));
   const auto may_go_on = [&] {
     return (unfinished_ & itself) != 0 && outbox_.has_room(Saver::kBarrier);
   };
-  if (!may_go_on()) return false;
+  if (!may_go_on()) return std::nullopt;
   const std::unique_lock lock(part.lock, std::try_to_lock);
-  if (!lock || !may_go_on()) return false;
+  if (!lock || !may_go_on()) return std::nullopt;
+  std::size_t bytes = 0;
   for (std::size_t done = 0; done < steps && may_go_on(); ++done, ++part.steps) {
-    part.walk.step(store_.dirty, [&](auto places) { return save_few(part, places); });
+    part.walk.step(store_.dirty, [&](auto places) { return save_few(part, places, bytes); });
     if (!part.walk.is_over()) continue;
     unfinished_ &= ~itself;
-    return true;
+    return bytes;
   }
   const auto allowed =
       std::chrono::duration_cast<Duration>(kPassSchedule * part.walk.share_done(store_.dirty));
@@ -207,10 +214,10 @@ bool DirtyPass::try_advance(Part& part, std::size_t steps) {
   part.late_at.store(started + allowed, std::memory_order_relaxed);
   part.due_at.store(started + std::min(allowed, part.steps * kLongestTimePerStep),
                     std::memory_order_relaxed);
-  return true;
+  return bytes;
 }
 
-std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
+std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places, std::size_t& bytes) {
   std::array<Resident, CardWalk::kFew> shared;  // NOLINT(*-member-init)
   std::size_t count = 0;
   std::size_t seen = 0;
@@ -219,7 +226,8 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places) {
   };
   {
     const HazardScope hazard(Scheduler::pins().lookup_slot());
-    for (std::size_t bytes = 0; seen < places.size() && bytes < kBytesInAFew; ++seen) {
+    for (const std::size_t most = bytes + kBytesInAFew; seen < places.size() && bytes < most;
+         ++seen) {
       Entry& entry = *places[seen];
       hazard.slot().exchange(&entry);
       if (!store_.dirty.contains(entry)) continue;

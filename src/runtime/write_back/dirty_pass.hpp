@@ -2,12 +2,13 @@
 //
 // It deals the dirty cards out by partition. Each partition's keeper saves its part in short
 // slices, on an even schedule. The barrier's own task saves whatever no keeper does: all of it, at
-// full speed, unless that would take a core from the program, or hold up eviction for long.
+// full speed, unless that would take a core from the program, or delay its misses.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -86,8 +87,10 @@ class DirtyPass {
   SavedContainer& container_of(const Entry& entry) const;
   bool save_if_due(const Turn& turn);
   bool try_help_with(Part& part, std::size_t steps);
-  bool try_advance(Part& part, std::size_t steps);
-  std::size_t save_few(Part& part, std::span<Entry* const> places);
+  /// Returns the bytes that it has saved, or nothing if it could not start.
+  std::optional<std::size_t> try_advance(Part& part, std::size_t steps);
+  /// Returns how many places it has dealt with, and adds to `bytes`.
+  std::size_t save_few(Part& part, std::span<Entry* const> places, std::size_t& bytes);
 
   Store& store_;
   const void* const group_;
