@@ -1,8 +1,12 @@
 // The same server on a real disk.
 #include "server/disk/file_disk.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <thread>
 
 #include "base/crc32c.hpp"
 #include "base/units.hpp"
@@ -88,6 +92,34 @@ TEST_F(FileDiskTest, RefusesAFolderThatIsMissingUninitialisedOrInUse) {
   EXPECT_THAT([&] { initialise_data_dir(folder); }, refuses_as("in use"));
   initialise_data_dir(folder / "a" / "b");
   EXPECT_THAT([&] { initialise_data_dir(folder / "a" / "b"); }, refuses_as("initialised already"));
+}
+
+TEST_F(FileDiskTest, ASpentFileIsFreedInStepsUnlessItHasAnotherName) {
+  constexpr std::int64_t kStep = SpentFiles::kStepBytes;
+  const auto make = [&](const char* name) {
+    FileDescriptor file(::open((folder / name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRWXU));
+    EXPECT_EQ(::ftruncate(file.get(), 3 * kStep), 0);
+    return file;
+  };
+  const auto size_of = [](const FileDescriptor& file) { return ::lseek(file.get(), 0, SEEK_END); };
+  const FileDescriptor linked = make("linked");
+  std::filesystem::create_hard_link(folder / "linked", folder / "backup");
+  const FileDescriptor plain = make("plain");
+  disk = std::make_unique<FileDisk>(folder);
+  for (const char* name : {"linked", "plain"}) {
+    disk->remove(name, [](std::error_code error) { EXPECT_FALSE(error); });
+    disk->finish();
+  }
+  EXPECT_THAT(disk->list(), testing::ElementsAre(testing::Key("backup")));
+  while (size_of(plain) != 0) std::this_thread::yield();
+  EXPECT_EQ(size_of(linked), 3 * kStep);
+
+  const FileDescriptor paused = make("paused");
+  std::filesystem::remove(folder / "paused");
+  SpentFiles spent(std::chrono::hours(1));
+  spent.add(FileDescriptor(::fcntl(paused.get(), F_DUPFD_CLOEXEC, 0)));
+  while (size_of(paused) == 3 * kStep) std::this_thread::yield();
+  EXPECT_EQ(size_of(paused), 2 * kStep);
 }
 
 TEST_F(FileDiskTest, RefusesALaterFormat) {

@@ -85,9 +85,13 @@ void FileDisk::rename(const std::string& file, const std::string& to, Done done)
 void FileDisk::remove(const std::string& file, Done done) {
   const auto make = [this, file](OpenFile& open_file) {
     open_file = {};
+    FileDescriptor removed = open(file, O_WRONLY | O_NOFOLLOW);
     if (::unlinkat(folder_descriptor_.get(), file.c_str(), 0) != 0 && errno != ENOENT) return errno;
     if (faults_) faults_->note_removed(file);
-    return sync_folder();
+    // A power cut must not bring back a file that has been cut short.
+    const int error = sync_folder();
+    if (error == 0 && removed) spent_.add(std::move(removed));
+    return error;
   };
   request({file, make, std::move(done)});
 }

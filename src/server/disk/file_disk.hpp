@@ -17,6 +17,7 @@
 #include "base/file_descriptor.hpp"
 #include "server/disk/disk.hpp"
 #include "server/disk/disk_faults.hpp"
+#include "server/disk/spent_files.hpp"
 
 namespace farheap::server {
 
@@ -67,6 +68,7 @@ class FileDisk final : public Disk {
   const std::filesystem::path folder_;
   const FileDescriptor folder_descriptor_;
   std::optional<DiskFaults> faults_;
+  SpentFiles spent_;
 
   std::mutex mutex_;
   std::array<std::condition_variable, 2> has_work_;  // The second is for what is urgent.
