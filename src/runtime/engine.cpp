@@ -90,6 +90,7 @@ Job::Progress Engine::step(Instant now) {
   index_fitter_.step(now);
   repay_overdraft();
   evictor_.forget_large_objects(now);
+  evictor_.stall_room().revise(now);
   const bool dropped = sweeper_.step(now);
   store_.arena.limit_closing_time(now);
   const bool leaves_it = background_.is_relieved() && evictor_.backlog() < kBackgroundJoinsKeepers;

@@ -96,6 +96,9 @@ class Engine final : public Backlog, private Job {
       grow_index(false);
   }
 
+  /// Some heap's saves wait for disks, so more room is kept free from now on.
+  void expect_stalls() { evictor_.stall_room().expect_stalls(); }
+
   /// Lets the space's entries leave in the background, and then removes it.
   void sweep_away(SpaceIndex space, Sweeper::Haste haste);
   /// The same for all that a group has left. Their owners may end after the background thread's

@@ -107,6 +107,26 @@ TEST_F(EvictorTest, AKeeperSweepsOthersBlocksOnlyOnceEvictionIsBehind) {
   EXPECT_EQ(find(others), nullptr);
 }
 
+TEST_F(EvictorTest, KeepsHalfASecondOfMissesFreeOnlyWhereSavesMayStall) {
+  add(300 * kObjectsInASegment, 0);
+  crowd_budget();
+  // Misses take 50 MiB a second.
+  const auto free_mib_after = [&](Duration length, std::uint64_t segments_a_step) {
+    for (const Instant end = now_ + length; now_ < end; now_ += 100ms) {
+      add(segments_a_step * kObjectsInASegment, 0);
+      evictor_.stall_room().revise(now_);
+      while (evictor_.step(now_, {0, 0, Reach::kAny})) {
+      }
+    }
+    return static_cast<double>(store_.log.free_bytes()) / kMiB;
+  };
+  EXPECT_NEAR(free_mib_after(1s, 20), 16, 1);
+  evictor_.stall_room().expect_stalls();
+  EXPECT_NEAR(free_mib_after(5s, 20), 25, 2);
+  free_mib_after(10s, 0);
+  EXPECT_LT(evictor_.stall_room().bytes(512 * kMiB), kMiB);
+}
+
 TEST_F(EvictorTest, AHotObjectStaysInItsPartitionWhoeverMovesIt) {
   const std::uint64_t hot = add(1, 1, State::kUseUnit);
   const Entry* before = find(hot);

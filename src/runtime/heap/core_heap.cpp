@@ -14,6 +14,7 @@
 #include "base/pause_point.hpp"
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/disk_id.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/guarded_wait.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -84,24 +85,27 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
   if (const auto& given = options.replace_silent_owner_after)
     silence = client::checked_duration("replace_silent_owner_after", *given);
   const Pending<std::shared_ptr<client::HeapSession>> opened;
-  client::HeapSession::open(engine_->background().loop(),
-                            {.pool = client::pool_or_default(options.pool),
-                             .key_file = options.key_file,
-                             .heap_name = name_,
-                             .create = options.create,
-                             .take_over = options.take_over,
-                             .ask_for_handover = asks,
-                             .wait_for_owner = wait,
-                             .replace_silent_owner_after = silence,
-                             .is_keeper = true,
-                             .timeout = timeout_,
-                             .on_routes =
-                                 [this](const client::ReadRoutes& routes) {
-                                   lost_shards_.follow(routes);
-                                   deal_.follow(routes);
-                                   fetcher_.set_routes(routes);
-                                 }},
-                            opened.callback());
+  client::HeapSession::open(
+      engine_->background().loop(),
+      {.pool = client::pool_or_default(options.pool),
+       .key_file = options.key_file,
+       .heap_name = name_,
+       .create = options.create,
+       .take_over = options.take_over,
+       .ask_for_handover = asks,
+       .wait_for_owner = wait,
+       .replace_silent_owner_after = silence,
+       .is_keeper = true,
+       .timeout = timeout_,
+       .on_routes =
+           [this](const client::ReadRoutes& routes) {
+             lost_shards_.follow(routes);
+             deal_.follow(routes);
+             if (std::ranges::any_of(routes.servers, protocol::has_disk, &client::ReadServer::id))
+               engine_->expect_stalls();
+             fetcher_.set_routes(routes);
+           }},
+      opened.callback());
   return opened.take();
 }
 

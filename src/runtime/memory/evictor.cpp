@@ -83,7 +83,7 @@ std::int64_t Evictor::slack_bytes() const {
   const std::size_t limit = store_.arena.limit_bytes();
   return static_cast<std::int64_t>(
       std::max({limit / kSlackDivisor, std::min(limit / kSmallSlackDivisor, kHiccupBytes),
-                3 * store_.arena.segment_bytes()}) +
+                3 * store_.arena.segment_bytes(), stall_room_.bytes(limit)}) +
       std::min(limit / 4, 2 * largest_object_bytes_.load(std::memory_order_relaxed)));
 }
 
@@ -321,6 +321,8 @@ Evictor::SweepPtr Evictor::end_pass(Desk& desk, SweepPtr sweep, Instant now) {
     const Duration pause = wants_admission ? kLongestHoldBack : unsaved ? kSaveTime : kPinTime;
     set_aside(desk, std::move(sweep), now + std::max(pause, waited / 4), wants_admission);
     return nullptr;
+  } else if (lacking_bytes(0) > 0) {
+    stall_room_.note_freed(block.bytes);
   }
   finish(desk, std::move(sweep));
   return nullptr;

@@ -15,6 +15,7 @@
 
 #include "base/clock.hpp"
 #include "runtime/memory/pressure.hpp"
+#include "runtime/memory/stall_room.hpp"
 #include "runtime/memory/store.hpp"
 #include "runtime/memory/write_back_room.hpp"
 
@@ -66,6 +67,7 @@ class Evictor {
   void expect_large_object(std::size_t bytes);
   /// Gives up the room that is kept for that, once none has come for a while.
   void forget_large_objects(Instant now);
+  StallRoom& stall_room() { return stall_room_; }
 
  private:
   using SweepPtr = std::unique_ptr<Sweep>;
@@ -96,6 +98,7 @@ class Evictor {
   const WriteBackRoom& write_back_;
   const std::unique_ptr<BlockSweeper> sweeper_;
   std::vector<Desk> desks_;
+  StallRoom stall_room_;
   std::atomic<std::size_t> largest_object_bytes_{0};
   alignas(kCacheLineBytes) std::atomic<Instant> largest_object_at_{};
   std::atomic<Instant> held_back_since_{Instant::max()};
