@@ -133,7 +133,7 @@ DirtyPass::Part* DirtyPass::most_due(Duty duty, Instant now) {
     Part& part = parts_[index];
     const bool is_neglected = now >= part.kept_at.load() + kLongestNeglect ||
                               now >= part.late_at.load() + (kMostStepsInATurn * kLagPerStep);
-    if (duty == Duty::kWhatIsDue && now < std::min(part.due_at.load(), task_rests_until_)) return;
+    if (duty == Duty::kWhatIsDue && now < std::min(part.late_at.load(), task_rests_until_)) return;
     if (duty == Duty::kOnlyNeglected && !is_neglected) return;
     if (found != nullptr && found->late_at.load() <= part.late_at.load()) return;
     if (const std::unique_lock is_free(part.lock, std::try_to_lock); is_free) found = &part;
