@@ -71,7 +71,7 @@ class EvictorTest : public testing::Test {
   std::uint64_t add_unsealed(std::uint64_t count, std::uint32_t partition, std::uint32_t state) {
     for (std::uint64_t key = keys_; key < keys_ + count; ++key) {
       Entry& entry = *store_.log.try_allocate(queue_, Urgency::kNormal, partition, space_,
-                                              bytes_of_key(key), kValueBytes);
+                                              bytes_of_key(key), value_bytes_);
       entry.state = state;
       if (entry.has(State::kDirty)) store_.dirty.set(entry);
       Index::Locked home(store_.index, hash_of(key));
@@ -91,6 +91,7 @@ class EvictorTest : public testing::Test {
   EvictedOwner owner_{store_};
   SpaceIndex space_ = store_.add_space(owner_, &owner_, 1);
   Queue queue_ = Queue::kProbation;
+  std::size_t value_bytes_ = kValueBytes;
   std::uint64_t keys_ = 0;
   Instant now_ = Clock::now();
 };
@@ -108,12 +109,14 @@ TEST_F(EvictorTest, AKeeperSweepsOthersBlocksOnlyOnceEvictionIsBehind) {
 }
 
 TEST_F(EvictorTest, KeepsHalfASecondOfMissesFreeOnlyWhereSavesMayStall) {
-  add(300 * kObjectsInASegment, 0);
+  constexpr std::uint64_t kLargeInASegment = 16;
+  value_bytes_ = 16'000;
+  add(300 * kLargeInASegment, 0);
   crowd_budget();
   // Misses take 50 MiB a second.
   const auto free_mib_after = [&](Duration length, std::uint64_t segments_a_step) {
     for (const Instant end = now_ + length; now_ < end; now_ += 100ms) {
-      add(segments_a_step * kObjectsInASegment, 0);
+      add(segments_a_step * kLargeInASegment, 0);
       evictor_.stall_room().revise(now_);
       while (evictor_.step(now_, {0, 0, Reach::kAny})) {
       }
