@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kLoopStackBytes = 512 * kKiB;
 // By `Slice`. The kernel charges by the segment, which holds a little over 63 KiB.
-constexpr std::array kStreamSliceBytes{63 * kKiB, 126 * kKiB};
+constexpr std::array kStreamSliceBytes{63 * kKiB, 252 * kKiB};
 
 constexpr Duration kStreamPulsePeriod = 100us;
 // The roster's lapse, a pulse and a rest from upkeep.

@@ -33,7 +33,7 @@ class StreamRoles {
 
   /// Each returns whether it did anything. The caller of the first must hold no lock.
   bool take_turn(const Turn& turn);
-  /// A longer slice costs less for each byte. They keep a thread for about 25 and 50 µs.
+  /// A longer slice costs less for each byte. They keep a thread for up to about 25 and 100 µs.
   enum class Slice : std::uint8_t { kShort, kLong };
   bool send(Slice slice, std::uint32_t thread_number);
   /// Whether any thread has taken a turn here lately.

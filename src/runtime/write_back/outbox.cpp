@@ -20,9 +20,12 @@ using namespace std::chrono_literals;
 // A batch that is not full waits this long for more, or longer behind others. Each one costs a send
 // to every server.
 constexpr Duration kGatherTime = 1ms;
+constexpr Duration kGatherTimePerByteOfFullBatch = 2ns;
 constexpr Duration kGatherTimeBehindOthers = 8ms;
 constexpr std::size_t kSmallBatchesInFlight = 2;
-constexpr std::size_t kBatchesInAllowance = 12;
+// Of the allowance beyond its first MiB, since a small budget cannot wait for large batches. See
+// journal/cost-of-sending.md.
+constexpr std::size_t kBatchesInAllowance = 6;
 constexpr Duration kIdleTimeBeforeRelease = 10ms;
 // Healthy servers answer one batch within this time of each other, though some are busy with reads.
 constexpr Duration kStallTime = 10ms;
@@ -33,7 +36,7 @@ constexpr int kSetbacksWorthRetrying = 32;
 
 std::int64_t batch_bytes_for(const WriteBackRoom& room) {
   return static_cast<std::int64_t>(
-      std::clamp(room.allowance_bytes() / kBatchesInAllowance, 128 * kKiB, kMiB));
+      std::clamp((room.allowance_bytes() - kMiB) / kBatchesInAllowance, 128 * kKiB, kMiB));
 }
 
 }  // namespace
@@ -170,7 +173,9 @@ void Outbox::close_if_due(Instant now) {
   const Groups* groups = groups_;
   const bool is_dear = batches_.size() >= kSmallBatchesInFlight ||
                        (groups != nullptr && groups->room.has_open_copies());
-  const Duration patience = is_dear ? kGatherTimeBehindOthers : kGatherTime;
+  const Duration patience =
+      is_dear ? kGatherTimeBehindOthers
+              : std::max(kGatherTime, batch_bytes_ * kGatherTimePerByteOfFullBatch);
   if (open_bytes_ < batch_bytes_ && now - open_since_ < patience) return;
   open_since_ = Instant::max();
   close(open);
