@@ -71,9 +71,10 @@ class Pipeline {
   /// in the loop that accepts new work, even while nothing is in progress. Returns whether there
   /// was anything to do.
   bool poll() {
+    // Batches finish last, so that those which take their place leave with the very next turn.
+    const bool worked = core_.take_turn();
     core_.settle();
-    const bool finished = finish_batches();
-    return core_.take_turn() || finished;
+    return finish_batches() || worked;
   }
 
   /// Polls until at most this many batches are in progress. In a task, it yields.
