@@ -101,6 +101,7 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     const std::size_t end = i + 1 < stretches_.size() ? stretches_[i + 1].first : writes.size();
     const protocol::WriteSection& part = write.sections[section];
     ShardCopy& shard = owner.heap->shard(part.shard);
+    if (i != 0) outputs_.serve_reads();
     const Applied applied = shard.write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
                                         writes.subspan(first, end - first), room, part.first_number,
                                         written_.sections[section] == DataStatus::kHeld);
