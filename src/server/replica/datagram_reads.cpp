@@ -53,6 +53,7 @@ void DatagramReads::find_objects() {
     __builtin_prefetch(lookups[i].table);
   }
   look_up(lookups, LookupFor::kReading);
+  PieceFetcher pieces(kMaxSharedSlotBytes);
   for (std::size_t i = 0; i < fresh.size(); ++i) {
     const Lookup& lookup = lookups[i];
     Wanted& wanted = fresh[i];
@@ -63,11 +64,13 @@ void DatagramReads::find_objects() {
     if (object == nullptr) continue;
     wanted.header = object->header();
     wanted.object = object;
+    pieces.add(*object, wanted.header);
     if (const std::size_t bytes = wanted.header.slot_bytes(); bytes > kUsualObjectBytes) {
       farheap::prefetch_bytes(reinterpret_cast<const char*>(object) + kUsualObjectBytes,
                               bytes - kUsualObjectBytes, false);
     }
   }
+  pieces.fetch();
 }
 
 std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal signal) {

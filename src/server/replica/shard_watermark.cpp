@@ -47,6 +47,9 @@ bool ShardCopy::trim_tail_locked(Lane& lane) {
     tail_.pop();
   }
   for (const auto& [object, overwritten] : replaced) prefetch_for_write(object);
+  PieceFetcher pieces(sizeof(Piece));
+  for (const auto& [object, overwritten] : replaced) pieces.add(*object, object->header());
+  pieces.fetch();
   for (const auto& [object, overwritten] : replaced) {
     if (!kept_by_fills_.empty()) kept_by_fills_.erase(object->version());
     count_kept(*object, -1);

@@ -153,6 +153,21 @@ std::string_view Object::gather(std::string& scratch) const {
   return scratch;
 }
 
+void PieceFetcher::fetch() {
+  constexpr int kFetchedPieces = 3;
+  for (int fetched = 1; !next_.empty(); ++fetched) {
+    for (const auto& [piece, value_bytes] : next_)
+      prefetch_bytes(piece, std::min(sizeof(Piece) + value_bytes, most_bytes_));
+    if (fetched == kFetchedPieces) return;
+    std::size_t count = 0;
+    for (const auto [piece, value_bytes] : next_) {
+      next_[count] = {piece->next.load(), value_bytes - piece->size.load()};
+      count += next_[count].piece != nullptr ? 1 : 0;
+    }
+    next_.resize(count);
+  }
+}
+
 bool has_checksum_of(std::uint64_t hash, const Object& object) {
   std::uint32_t checksum = protocol::object_checksum(hash, {});
   object.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });

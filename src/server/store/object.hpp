@@ -6,6 +6,7 @@
 // as large as it can be, then whole pages. So objects of every size draw on one pool of pages.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -195,6 +196,28 @@ class Object : public Slot {
 
   std::uint32_t checksum_;
   std::array<std::uint64_t, 2> header_;
+};
+
+/// Fetches the first few pieces of several objects, so that their misses overlap.
+class PieceFetcher {
+ public:
+  /// Of each piece.
+  explicit PieceFetcher(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+
+  void add(const Object& object, const Object::Header& is) {
+    if (is.chained()) next_.push_back({object.pieces(), is.value_bytes});
+  }
+  /// It returns while the last are still on their way to the cache.
+  void fetch();
+
+ private:
+  struct Rest {
+    const Piece* piece;
+    std::size_t value_bytes;
+  };
+
+  std::size_t most_bytes_;
+  absl::InlinedVector<Rest, 32> next_;
 };
 
 /// An object's size is not known until its first line has arrived. This covers most small ones.
