@@ -23,11 +23,13 @@ class TimeSlicer {
     const Instant now = Clock::now();
     if (now < slice_ends_ || now > task_began_ + kLongestDelay) return;
     ++slices_;
-    yields_ ? std::this_thread::yield() : std::this_thread::sleep_for(kPause);
-    const Instant back = Clock::now();
+    if (yields_) std::this_thread::yield();
     // The kernel may ignore a yield, or give the core to a thread that keeps it.
-    yields_ = yields_ && back - now > kTwoSwitches && back - now < kLongestYield;
-    slice_ends_ = back + (yields_ ? kSliceAfterYield : kSliceAfterSleep);
+    const Duration away = Clock::now() - now;
+    const bool sleeps = !yields_ || away < kTwoSwitches;
+    yields_ = yields_ && away < kLongestYield;
+    if (sleeps) std::this_thread::sleep_for(kPause);
+    slice_ends_ = Clock::now() + (sleeps ? kSliceAfterSleep : kSliceAfterYield);
   }
 
  private:

@@ -70,10 +70,11 @@ class HeapCopy {
   protocol::Traffic take_traffic() {
     return {reads_.exchange(0), writes_.exchange(0), pages_.exchange(0)};
   }
-  /// Starts to load what a datagram touches here.
-  void prefetch_for_reads() const {
-    prefetch_for_read(this);
+  /// Starts to load what every report on the server touches here.
+  void prefetch_for_reports() const {
+    prefetch_for_write(this);
     prefetch_for_write(&read_ns_);
+    prefetch_for_write(&changed_);
   }
   /// The sum since the last call.
   std::uint64_t take_read_ns() { return read_ns_.exchange(0, std::memory_order_relaxed); }

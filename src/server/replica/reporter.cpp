@@ -1,6 +1,7 @@
 #include "server/replica/reporter.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace farheap::server {
@@ -18,6 +19,20 @@ protocol::CopyReport report_on(ShardCopy& copy) {
   return report;
 }
 
+/// Visits the heaps in the order of their IDs. A thousand of them have long left the cache.
+void visit_heaps(const Holdings& holdings, FunctionRef<void()> give_way,
+                 FunctionRef<void(HeapCopy&)> visit) {
+  constexpr std::size_t kFetchedTogether = 16;
+  const auto heaps = holdings.heaps();
+  for (std::span rest = *heaps; !rest.empty();) {
+    const std::span some = rest.first(std::min(rest.size(), kFetchedTogether));
+    rest = rest.subspan(some.size());
+    give_way();
+    for (const auto& heap : some) heap->prefetch_for_reports();
+    for (const auto& heap : some) visit(*heap);
+  }
+}
+
 }  // namespace
 
 protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> give_way) {
@@ -25,39 +40,46 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> give_wa
   measure_load(now);
   drop_count_ = holdings_.ledger().drop_count();
   protocol::Heartbeat beat = totals();
-  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
-    give_way();
-    const bool changed = heap->take_changed();
-    const auto known = reported_.find(heap->id());
-    if (known == reported_.end() && !changed) continue;
-    Reported& last = known != reported_.end() ? known->second : reported_[heap->id()];
-    if (heap->take_owner_activity()) last.last_active = now;
+  auto next = reported_.begin();
+  visit_heaps(holdings_, give_way, [&](HeapCopy& heap) {
+    const bool changed = heap.take_changed();
+    while (next != reported_.end() && next->first < heap.id()) ++next;
+    if (changed) next = reported_.try_emplace(next, heap.id());
+    if (next == reported_.end() || next->first != heap.id()) return;
+    Reported& last = next->second;
+    if (heap.take_owner_activity()) last.last_active = now;
     const bool active = last.last_active && now - *last.last_active < kActiveFor;
-    if (!changed && active == last.report.owner_active && last.copies.empty()) continue;
+    if (!changed && active == last.report.owner_active && last.copies.empty()) return;
 
     give_way();
-    protocol::HeapReport report = heap->report();
+    protocol::HeapReport report = heap.report();
     report.owner_active = active;
     if (report != last.report) beat.heaps.push_back(report);
     if (report.shards.empty()) {
-      reported_.erase(heap->id());
+      next = reported_.erase(next);
     } else {
-      last.copies.clear();
-      last.kept_for_silent_bytes = 0;
-      for (const protocol::ShardUsage& usage : report.shards) {
-        give_way();
-        if (!active) last.kept_for_silent_bytes += heap->shard(usage.shard).bytes_kept_for_owner();
-        const protocol::CopyReport copy = report_on(heap->shard(usage.shard));
-        if (copy != protocol::CopyReport{}) last.copies[{heap->id(), usage.shard}] = copy;
-      }
       last.report = std::move(report);
+      report_on_copies(heap, last, give_way);
     }
-  }
+  });
   give_way();
   count_kept_for_silent();
   add_standing(beat);
   give_way();
   return beat;
+}
+
+void Reporter::report_on_copies(const HeapCopy& heap, Reported& last,
+                                FunctionRef<void()> give_way) {
+  last.copies.clear();
+  last.kept_for_silent_bytes = 0;
+  for (const protocol::ShardUsage& usage : last.report.shards) {
+    give_way();
+    ShardCopy& shard = heap.shard(usage.shard);
+    if (!last.report.owner_active) last.kept_for_silent_bytes += shard.bytes_kept_for_owner();
+    const protocol::CopyReport copy = report_on(shard);
+    if (copy != protocol::CopyReport{}) last.copies[{heap.id(), usage.shard}] = copy;
+  }
 }
 
 void Reporter::count_kept_for_silent() {
@@ -112,13 +134,12 @@ std::optional<protocol::LoadReport> Reporter::load_report(Instant now,
   };
   protocol::LoadReport load{gain(&WorkerCounts::awake_ns, awake_ns_),
                             gain(&WorkerCounts::starved_ns, starved_ns_)};
-  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
-    give_way();
-    const std::uint64_t read_ns = heap->take_read_ns();
+  visit_heaps(holdings_, give_way, [&](HeapCopy& heap) {
+    const std::uint64_t read_ns = heap.take_read_ns();
     if (read_ns > 0 && busy_percent_ >= protocol::kLeastHotPercent) {
-      load.heaps.push_back({heap->id(), millicores(read_ns)});
+      load.heaps.push_back({heap.id(), millicores(read_ns)});
     }
-  }
+  });
   if (load.awake_millicores < kLeastReportedMillicores && load.heaps.empty()) return std::nullopt;
   return load;
 }
@@ -132,11 +153,10 @@ std::optional<protocol::TrafficReport> Reporter::traffic_report(Instant now,
     return ((count * 1000) + elapsed_ms - 1) / elapsed_ms;
   };
   protocol::TrafficReport report;
-  for (const auto heaps = holdings_.heaps(); const auto& heap : *heaps) {
-    give_way();
-    if (const protocol::Traffic sums = heap->take_traffic(); sums != protocol::Traffic{})
-      report.heaps[heap->id()] = {per_s(sums.reads), per_s(sums.writes), per_s(sums.pages)};
-  }
+  visit_heaps(holdings_, give_way, [&](HeapCopy& heap) {
+    if (const protocol::Traffic sums = heap.take_traffic(); sums != protocol::Traffic{})
+      report.heaps[heap.id()] = {per_s(sums.reads), per_s(sums.writes), per_s(sums.pages)};
+  });
   if (report.heaps.empty()) return std::nullopt;
   return report;
 }

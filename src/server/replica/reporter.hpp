@@ -36,6 +36,7 @@ class Reporter {
   protocol::Heartbeat totals() const;
   /// What every heartbeat repeats, of the server and its copies.
   void add_standing(protocol::Heartbeat& beat) const;
+  static void report_on_copies(const HeapCopy& heap, Reported& last, FunctionRef<void()> give_way);
   void count_kept_for_silent();
   void measure_load(Instant now);
 
