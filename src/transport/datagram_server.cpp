@@ -33,6 +33,7 @@ struct Channel {
   void* context;
   std::span<const char> also_used;
   std::unique_ptr<ActiveChannel> active;
+  const void* key_schedule;  ///< The opener's at its last use, to be fetched with the rest.
   ChannelKeys keys;
   std::string client_name;
 };
@@ -86,21 +87,17 @@ struct DatagramServer::State {
 
   /// With many clients, a channel's state has left the cache by its next request.
   void prefetch(std::size_t received) {
-    std::array<const ActiveChannel*, kBatch> found;
-    std::size_t count = 0;
     for (std::size_t i = 0; i < received; ++i) {
       const auto header = PacketHeader::parse(socket.packet(i));
-      const auto channel = header ? channels.find(header->channel) : channels.end();
-      if (channel == channels.end() || !channel->second.active) continue;
-      found[count] = channel->second.active.get();
-      __builtin_prefetch(channel->second.context);
-      prefetch_bytes(channel->second.also_used.data(), channel->second.also_used.size(), false);
-      for (std::size_t at = 0; at < sizeof(ActiveChannel); at += kCacheLineBytes) {
-        __builtin_prefetch(reinterpret_cast<const char*>(found[count]) + at);
-      }
-      ++count;
+      const auto found = header ? channels.find(header->channel) : channels.end();
+      if (found == channels.end() || found->second.key_schedule == nullptr) continue;
+      const Channel& channel = found->second;
+      prefetch_bytes(reinterpret_cast<const char*>(channel.active.get()), sizeof(ActiveChannel),
+                     false);
+      prefetch_for_read(channel.context);
+      prefetch_bytes(channel.also_used.data(), channel.also_used.size(), false);
+      Gcm::prefetch_at(channel.key_schedule);
     }
-    for (const ActiveChannel* active : std::span(found).first(count)) active->opener.prefetch();
   }
 
   /// `was_delayed` means that the packet has already met its faults.
@@ -118,6 +115,7 @@ struct DatagramServer::State {
     } else if (const auto message =
                    active.opener.open(header->counter, packet.subspan(kHeaderBytes))) {
       requests.push_back({*message, channel->context, path});
+      channel->key_schedule = active.opener.key_schedule();
       active.sealer.prefetch();
       ++counters.requests;
     } else {
@@ -160,10 +158,10 @@ DatagramServer::~DatagramServer() = default;
 
 void DatagramServer::add_channel(const ChannelKeys& keys, void* context,
                                  std::string_view client_name, std::span<const char> also_used) {
-  const bool id_was_free =
-      state_->channels
-          .emplace(keys.id, Channel{context, also_used, nullptr, keys, std::string(client_name)})
-          .second;
+  const bool id_was_free = state_->channels
+                               .emplace(keys.id, Channel{context, also_used, nullptr, nullptr, keys,
+                                                         std::string(client_name)})
+                               .second;
   FARHEAP_CHECK(id_was_free);
 }
 

@@ -41,10 +41,10 @@ class Gcm {
                                   std::string_view input, char* output, const char* tag) = 0;
 
   /// Starts to load the expanded key, for a caller that has many and will soon use this one.
-  void prefetch() const {
-    for (std::size_t at = 0; at < kFootprintBytes; at += kCacheLineBytes) {
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + at);
-    }
+  void prefetch() const { prefetch_at(this); }
+  /// The same for one that may have gone.
+  static void prefetch_at(const void* gcm) {
+    prefetch_bytes(static_cast<const char*>(gcm), kFootprintBytes, false);
   }
 
  protected:

@@ -46,6 +46,7 @@ class Opener {
   /// Decrypts a message's joined fragments in place. Empty if they are altered or replayed.
   std::optional<std::string_view> open(std::uint64_t counter, std::span<char> sealed);
   void prefetch() const { key_.cipher.prefetch(); }
+  const void* key_schedule() const { return key_.cipher.key_schedule(); }
 
  private:
   bool open_under_other_key(std::uint64_t counter, std::span<char> sealed);
