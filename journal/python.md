@@ -20,6 +20,29 @@ pyarrow has no public way to walk an expression. Its text is ambiguous, so the p
 
 The first test expected DuckDB to hand over `is null`. It does not, nor a bare bool column, and Polars keeps its tests of decimals. The tests count received bytes: under a tenth of the frame for each of 14 filters, and under a fifth for one column of eight. With a budget of 8 MiB, one hour's rows once moved a sixth: a reply may then have only 32 KiB, and a server declines the rest of a request once one whole group has matched. The tests therefore use a larger budget.
 
+### Their filters are not exact
+
+A second model compared some 900 filters with the same engines' answers for a plain table. Each fault below also shows with pyarrow's own datasets, and is in the engine's translation.
+
+| Filter | Wrong answer | Rule |
+|---|---|---|
+| Polars' `~is_in`, and `< NaN` | Null rows kept, and every row dropped | `lazy()` is now a `register_io_source`. It gets pyarrow's form of the filter from an empty dataset, narrows the rows by that, and then applies Polars' own. |
+| Polars' `is_in([0.0, None])` | -0.0 dropped | A list of floats narrows nothing. |
+| DuckDB's join on nanosecond times | Rows dropped, since the list of keys is rounded to microseconds | Nor does a list of nanoseconds. DuckDB tests every list again. |
+
+Translating `is_in` with Polars' nulls would not do: with and without `nulls_equal`, it arrives as the same expression.
+
+## What goes in
+
+| Input | What was stored | Rule |
+|---|---|---|
+| A later batch with other columns | Its bytes, misread: 2.25 became 22.5, since pyarrow's reader checks nothing | It is refused. |
+| Times with a zone | UTC with no zone, which DuckDB compares with `now()` as local time | They are refused unless asked for. Keeping the zone needs a place in `Field`, in the header and in every operation's result, and is not built. |
+| pandas' periods, and other extension types | Their stored integers or bytes | They are refused. |
+| A dict's lists of times | Rounded to microseconds, or to days after a first date | Their type is chosen from all of the values. |
+| A generator's batches | Made on another thread, without the caller's `decimal` context or SQLite cursor | It runs on the caller's. Ctrl-C then waits out a pool that does not answer. |
+| `update` from a generator that reads the map, flushes or fails | Up to 4,095 earlier entries were not yet there | Those calls apply the waiting batch first. |
+
 ## A stream from a scan
 
 A scan pushes rows, and an Arrow reader pulls them. Running the scan a window at a time would lose what it has learnt about the servers, and cannot work on a map. So it runs on a thread.

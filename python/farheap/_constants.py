@@ -1,4 +1,4 @@
-"""Python's values as Arrow's, for an expression's constants."""
+"""Python's values as Arrow's, for an expression's constants and a dict's columns."""
 
 import datetime
 from collections.abc import Iterable
@@ -7,20 +7,39 @@ from typing import Any
 import pyarrow as pa
 
 
-def as_batch(values: Iterable[Any]) -> pa.RecordBatch:
+def several(values: Iterable[Any]) -> Iterable[Any]:
     if isinstance(values, (str, bytes)):
         raise TypeError("expected several values, and not one string")
+    return values
+
+
+def as_batch(values: Iterable[Any]) -> pa.RecordBatch:
+    return pa.record_batch([as_array(values)], ["constant"])
+
+
+def as_array(values: Iterable[Any]) -> pa.Array:
     if isinstance(values, pa.Array):
-        return pa.record_batch([values], ["constant"])
-    listed = list(values)
-    return pa.record_batch([pa.array(listed, _type_with_nanoseconds(listed))], ["constant"])
+        return values
+    listed = list(several(values))
+    kinds = set(map(type, listed))
+    if any(issubclass(kind, (datetime.date, datetime.timedelta)) for kind in kinds):
+        return _as_times(listed)
+    return pa.array(listed)
 
 
-def _type_with_nanoseconds(values: list[Any]) -> pa.DataType | None:
-    """Left to itself, pyarrow would round pandas' times to microseconds."""
-    for value in values:
-        if isinstance(value, datetime.datetime) and getattr(value, "nanosecond", 0) != 0:
-            return pa.timestamp("ns")
-        if isinstance(value, datetime.timedelta) and getattr(value, "nanoseconds", 0) != 0:
-            return pa.duration("ns")
-    return None
+def _as_times(values: list[Any]) -> pa.Array:
+    """Left to itself, pyarrow would round them to microseconds, or to days after a first date.
+
+    It would also take the zone from the first alone, and pandas' NaT for the year 1.
+    """
+    values = [value if value == value else None for value in values]
+    nanoseconds = (getattr(value, name, 0) for value in values
+                   for name in ("nanosecond", "nanoseconds"))
+    unit = "ns" if any(nanoseconds) else "us"
+    if any(isinstance(value, datetime.timedelta) for value in values):
+        return pa.array(values, pa.duration(unit))
+    has_zone = any(getattr(value, "tzinfo", None) is not None for value in values)
+    times = [datetime.datetime.combine(value, datetime.time())
+             if isinstance(value, datetime.date) and not isinstance(value, datetime.datetime)
+             else value for value in values]
+    return pa.array(times, pa.timestamp(unit, "UTC" if has_zone else None))

@@ -2,13 +2,13 @@
 
 import importlib
 from collections.abc import Sequence
-from itertools import chain
 from typing import Any, Literal
 
 import pyarrow as pa
 import pyarrow.dataset
 
 from . import _core
+from ._appending import append
 from ._core import Aggregate, Expr, SortKey
 from ._errors import InvalidArgument
 from ._pushdown import Scanner
@@ -105,7 +105,7 @@ class View:
 
     def lazy(self) -> Any:
         """A `polars.LazyFrame`, whose filters and column choices reach the servers."""
-        return importlib.import_module("polars").scan_pyarrow_dataset(self)
+        return importlib.import_module("farheap._polars").scan(self._rows)
 
     def to_batches(self, columns: list[str] | None = None, filter: Any = None,
                    **_hints: Any) -> pa.RecordBatchReader:
@@ -132,7 +132,12 @@ class View:
         return _DATASET if name == "__class__" else object.__getattribute__(self, name)
 
 
-_DATASET = type("View", (pyarrow.dataset.Dataset,), {"scanner": View.scanner})
+def _scanner_for_duckdb(view: View, columns: list[str] | None = None, filter: Any = None,
+                        **_hints: Any) -> Scanner:
+    return Scanner(view._rows, columns, filter, lists_are_hints=True)
+
+
+_DATASET = type("View", (pyarrow.dataset.Dataset,), {"scanner": _scanner_for_duckdb})
 
 
 class Frame(View):
@@ -143,26 +148,17 @@ class Frame(View):
         super().__init__(frame.rows())
         self._frame = frame
 
-    def append(self, rows: Any) -> None:
+    def append(self, rows: Any, *, drop_time_zones: bool = False) -> None:
         """Adds all of the rows or none, within the budget however many there are.
 
         It takes a view, anything with `__arrow_c_stream__`, a dict of columns, or pyarrow's
-        batches, such as those of `ParquetFile.iter_batches()`.
+        batches, such as those of `ParquetFile.iter_batches()`. A frame keeps no time zone, so it
+        refuses times that have one. With `drop_time_zones`, it stores them in UTC.
         """
         if isinstance(rows, View):
             self._frame.append_rows(rows._rows)
-        elif hasattr(rows, "__arrow_c_stream__"):
-            self._frame.append_stream(rows)
-        elif isinstance(rows, dict):
-            self._frame.append_stream(pa.table(rows))
         else:
-            batches = iter(rows)
-            if (first := next(batches, None)) is None:
-                return
-            if not isinstance(first, pa.RecordBatch):
-                raise TypeError(f"expected a table or batches of rows, not {type(rows).__name__}")
-            self._frame.append_stream(
-                pa.RecordBatchReader.from_batches(first.schema, chain([first], batches)))
+            append(self._frame, rows, drop_time_zones)
 
     def drop_rows_before(self, row: int) -> None:
         """Drops the rows whose `row_number()` is lower. The others keep their numbers."""

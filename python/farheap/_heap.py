@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from . import _core
+from ._batches import Batches
 from ._errors import Error
 from ._frames import Frame
 from ._tables import Cache, Map
@@ -66,6 +67,7 @@ class Heap:
     def __init__(self, name: str, heap: _core.Heap) -> None:
         self.name = name
         self._heap = heap
+        self._batches = Batches()
 
     def root_names(self) -> list[str]:
         """The names of its frames, maps, caches and other containers."""
@@ -85,24 +87,30 @@ class Heap:
         `str` and `bytes` are `std::string`, `int` is `int64_t`, and `float` is `double`. There are
         also `bool`, "uint64", "int32" and "uint32".
         """
-        return Map(_core.Map(self._heap, name, _type_name(key), _type_name(value)))
+        native = _core.Map(self._heap, name, _type_name(key), _type_name(value))
+        return Map(native, name, self._batches)
 
     def cache(self, name: str, key: type[K] | str, value: type[V] | str, capacity_bytes: int,
               ttl: float | None = None) -> Cache[K, V]:
         """The named cache, of the same types. `ttl` is how many seconds an entry lasts."""
-        return Cache(
-            _core.Cache(self._heap, name, _type_name(key), _type_name(value), capacity_bytes, ttl))
+        native = _core.Cache(self._heap, name, _type_name(key), _type_name(value), capacity_bytes,
+                             ttl)
+        return Cache(native, name, self._batches)
 
     def remove_root(self, name: str) -> None:
         self._heap.remove_root(name)
 
     def flush(self) -> None:
         """Returns when every earlier write is on two servers, and so survives a crash."""
+        self._batches.apply_all()
         self._heap.flush()
 
     def close(self) -> None:
         """Flushes, and gives the heap up."""
-        self._heap.close()
+        try:
+            self._batches.apply_all()
+        finally:
+            self._heap.close()
 
     def destroy(self) -> None:
         """Closes the heap, and frees everything in it."""

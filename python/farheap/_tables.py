@@ -1,48 +1,37 @@
 """Maps and caches. Each call is thread-safe, and atomic for its key."""
 
-from collections.abc import (
-    Callable, ItemsView, Iterable, Iterator, Mapping, MutableMapping, ValuesView,
-)
+from collections.abc import ItemsView, Iterable, Iterator, Mapping, MutableMapping, ValuesView
 from itertools import chain, islice
 from typing import Any, Generic, TypeVar
 
 from . import _core
-from ._errors import HandedOver, PartlyDone, Unavailable
+from ._batches import BATCH_ITEMS, Batches
+from ._constants import several
 
 K = TypeVar("K")
 V = TypeVar("V")
+Native = TypeVar("Native", bound=_core.Map | _core.Cache)
 
-# Ctrl-C is noticed between slices.
-_SLICE = 4096
 _MISSING: Any = object()
 
 
 def _slices(items: Iterable[Any]) -> Iterator[list[Any]]:
-    rest = iter(items)
-    while part := list(islice(rest, _SLICE)):
+    rest = iter(several(items))
+    while part := list(islice(rest, BATCH_ITEMS)):
         yield part
 
 
-def _in_steps(change: Callable[[list[Any]], int | None], items: Iterable[Any]) -> int:
-    """Adds up the results. If the pool fails after the first change, that is `PartlyDone`."""
-    total = steps = 0
-    for part in _slices(items):
-        try:
-            total += change(part) or 0
-        except (PartlyDone, Unavailable, HandedOver) as error:
-            if steps == 0:
-                raise
-            steps += getattr(error, "steps", 0)
-            partly = PartlyDone(f"the first {steps} keys are done, and none of the rest")
-            partly.steps = steps
-            raise partly from error
-        steps += len(part)
-    return total
+class _Table(Generic[K, V, Native]):
+    def __init__(self, native: Native, name: str, batches: Batches) -> None:
+        self._native: Native = native
+        self._name = name
+        self._batches = batches
 
-
-class _Table(Generic[K, V]):
-    def __init__(self, table: _core.Map | _core.Cache) -> None:
-        self._table = table
+    @property
+    def _table(self) -> Native:
+        if batch := self._batches.waiting.get(self._name):
+            batch.apply()
+        return self._native
 
     def __getitem__(self, key: K) -> V:
         value: V | None = self._table.get(key)
@@ -71,24 +60,22 @@ class _Table(Generic[K, V]):
 
     def get_many(self, keys: Iterable[K], default: V | None = None) -> list[V | None]:
         """The values in the order of the keys, whose misses overlap."""
-        if isinstance(keys, list) and len(keys) <= _SLICE:
+        if isinstance(keys, list) and len(keys) <= BATCH_ITEMS:
             return self._table.get_many(keys, default)
         return [value for part in _slices(keys) for value in self._table.get_many(part, default)]
 
     def update(self, entries: Any = (), /, **named: V) -> None:
         """Stores a mapping or pairs, in batches. If it raises, the earlier entries stay."""
         pairs = entries.items() if hasattr(entries, "items") else entries
-        _in_steps(self._table.put_many, chain(pairs, named.items()))
+        self._batches.run(self._name, self._table.put_many, chain(pairs, named.items()))
 
     def delete_many(self, keys: Iterable[K]) -> int:
         """Returns how many were present."""
-        return _in_steps(self._table.erase_many, keys)
+        return self._batches.run(self._name, self._table.erase_many, several(keys))
 
 
-class Map(_Table[K, V], MutableMapping[K, V]):
+class Map(_Table[K, V, _core.Map], MutableMapping[K, V]):
     """A far hash map. Loops are in no order, and may change it."""
-
-    _table: _core.Map
 
     def __iter__(self) -> Iterator[K]:
         return (key for key, _ in _entries(self._table))
@@ -121,10 +108,10 @@ def _entries(table: _core.Map) -> Iterator[tuple[Any, Any]]:
 class _Items(ItemsView[K, V]):
     def __init__(self, whole: Map[K, V]) -> None:
         super().__init__(whole)
-        self._table = whole._table
+        self._whole = whole
 
     def __iter__(self) -> Iterator[tuple[K, V]]:
-        return _entries(self._table)
+        return _entries(self._whole._table)
 
 
 class _Values(ValuesView[V]):
@@ -136,10 +123,9 @@ class _Values(ValuesView[V]):
         return (value for _, value in self._items)
 
 
-class Cache(_Table[K, V]):
+class Cache(_Table[K, V, _core.Cache]):
     """A far cache, which drops entries when they expire or it is full. It cannot list them."""
 
-    _table: _core.Cache
     __iter__ = None
 
     def get(self, key: K, default: V | None = None) -> V | None:

@@ -1,6 +1,9 @@
 #include "capsules.hpp"
 
+#include <fmt/format.h>
+
 #include <cstdint>
+#include <string_view>
 
 #include "protocol/wire.hpp"
 #include "waiting.hpp"
@@ -24,6 +27,35 @@ void raise_later(const py::error_already_set& error) {
     return -1;
   };
   if (Py_AddPendingCall(raise, pending.get()) == 0) (void)pending.release();
+}
+
+std::vector<std::pair<std::string, std::string>> pairs_in(const char* at) {
+  const auto count = [&] { return protocol::load<std::uint32_t>(std::exchange(at, at + 4)); };
+  const auto text = [&] {
+    const std::uint32_t size = count();
+    return std::string(std::exchange(at, at + size), size);
+  };
+  std::vector<std::pair<std::string, std::string>> pairs(at == nullptr ? 0 : count());
+  for (auto& [key, value] : pairs) {
+    key = text();
+    value = text();
+  }
+  return pairs;
+}
+
+/// Empty if the column would come back with the meaning that it has.
+std::string lost_meaning(const ArrowSchema& column, bool drops_time_zones) {
+  for (const auto& [key, value] : pairs_in(column.metadata)) {
+    if (key != "ARROW:extension:name" || value == "arrow.json") continue;
+    return fmt::format("has the type {}, which a frame cannot hold; cast it first", value);
+  }
+  if (column.dictionary != nullptr) return lost_meaning(*column.dictionary, drops_time_zones);
+  const std::string_view format = column.format != nullptr ? column.format : "";
+  if (drops_time_zones || !format.starts_with("ts") || format.size() <= 4) return {};
+  return fmt::format(
+      "has the time zone {}, which a frame cannot keep; to store its times in UTC with no zone, "
+      "pass drop_time_zones=True",
+      format.substr(4));
 }
 
 struct PythonStream {
@@ -103,18 +135,20 @@ py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, OpenHeap heap) {
 
 std::vector<std::pair<std::string, std::string>> metadata_of(const py::handle& schema) {
   const py::object capsule = schema.attr("__arrow_c_schema__")();
-  const char* at = contents_of<ArrowSchema>(capsule, "arrow_schema").metadata;
-  const auto count = [&] { return protocol::load<std::uint32_t>(std::exchange(at, at + 4)); };
-  const auto text = [&] {
-    const std::uint32_t size = count();
-    return std::string(std::exchange(at, at + size), size);
-  };
-  std::vector<std::pair<std::string, std::string>> pairs(at == nullptr ? 0 : count());
-  for (auto& [key, value] : pairs) {
-    key = text();
-    value = text();
+  return pairs_in(contents_of<ArrowSchema>(capsule, "arrow_schema").metadata);
+}
+
+void refuse_lost_meanings(ArrowArrayStream& stream, bool drops_time_zones) {
+  frame::ArrowOwner<ArrowSchema> schema;
+  // The append reports a stream that has failed.
+  if (stream.release == nullptr || stream.get_schema(&stream, schema.get()) != 0) return;
+  for (std::int64_t i = 0; i < schema.get()->n_children; ++i) {
+    const ArrowSchema& column = *schema.get()->children[i];
+    if (const std::string fault = lost_meaning(column, drops_time_zones); !fault.empty()) {
+      const std::string_view name = column.name != nullptr ? column.name : "";
+      throw InvalidArgument(fmt::format("the column {:?} {}", name, fault));
+    }
   }
-  return pairs;
 }
 
 }  // namespace farheap::python

@@ -29,4 +29,8 @@ py::capsule give_stream(SharedArrow<ArrowArrayStream> stream, OpenHeap heap);
 /// In order, and with keys that repeat, which pyarrow's own calls leave out.
 std::vector<std::pair<std::string, std::string>> metadata_of(const py::handle& schema);
 
+/// Throws `InvalidArgument` for a column of which a frame would keep only the stored values: one
+/// with a time zone, or of an extension type.
+void refuse_lost_meanings(ArrowArrayStream& stream, bool drops_time_zones);
+
 }  // namespace farheap::python

@@ -40,6 +40,16 @@ void bind_operator(py::class_<Expr>& type, const std::string& name, auto apply, 
            [apply](const Expr& a, const py::object& b) -> Expr { return apply(expr_of(b), a); });
 }
 
+Expr floor_to(const Expr& time, const py::object& step) {
+  if (py::getattr(step, "nanoseconds", py::int_(0)).cast<int>() != 0) {
+    throw InvalidArgument("floor() needs a step of whole microseconds");
+  }
+  if (!py::isinstance(step, py::module_::import("datetime").attr("timedelta"))) {
+    throw py::type_error("floor() takes a timedelta");
+  }
+  return time.floor(step.cast<std::chrono::microseconds>());
+}
+
 auto with_operand(Expr (Expr::*method)(const Expr&) const) {
   return [method](const Expr& a, const py::object& b) { return (a.*method)(expr_of(b)); };
 }
@@ -75,7 +85,7 @@ void bind_expressions(py::module_& module) {
       .def("is_in",
            [](const Expr& a, const py::object& values) { return a.is_in(cells_of(values)); })
       .def("floor", py::overload_cast<>(&Expr::floor, py::const_))
-      .def("floor", [](const Expr& a, std::chrono::microseconds step) { return a.floor(step); })
+      .def("floor", &floor_to)
       .def("fill_null", with_operand(&Expr::fill_null))
       .def("starts_with", with_operand(&Expr::starts_with))
       .def("contains", with_operand(&Expr::contains));

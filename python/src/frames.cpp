@@ -1,6 +1,7 @@
 // Views and frames. Each query gets a stop token and a deadline of its own, which its result does
 // not inherit.
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -91,6 +92,13 @@ Frame open_frame(const OpenHeap& open, const std::optional<std::string>& name) {
   });
 }
 
+auto appending(const Frame& open, const py::object& rows, bool drops_time_zones) {
+  return [open, drops_time_zones, stream = take_stream(rows)](const std::stop_token& stop) {
+    refuse_lost_meanings(*stream->get(), drops_time_zones);
+    append_arrow(*open.frame, stream->get(), {.stop = {.token = stop}});
+  };
+}
+
 void bind_rows(py::module_& module) {
   py::enum_<Placement>(module, "Placement")
       .value("auto", Placement::kAuto)
@@ -146,11 +154,14 @@ void bind_frames(py::module_& module) {
              rows.run([open](const FrameView& view) { open.frame->append(view); });
            })
       .def("append_stream",
-           [](const Frame& open, const py::object& rows) {
-             long_call([open, stream = take_stream(rows)](const std::stop_token& stop) {
-               append_arrow(*open.frame, stream->get(), {.stop = {.token = stop}});
-             });
+           [](const Frame& open, const py::object& rows, bool drops_time_zones) {
+             long_call(appending(open, rows, drops_time_zones));
            })
+      .def(
+          "append_stream_on_this_thread",
+          [](const Frame& open, const py::object& rows, bool drops_time_zones) {
+            short_call(std::bind_front(appending(open, rows, drops_time_zones), std::stop_token()));
+          })
       .def("drop_rows_before",
            [](const Frame& open, std::uint64_t row) {
              long_call([=](const auto& /*stop*/) { open.frame->drop_rows_before(row); });

@@ -1,8 +1,9 @@
 """Rows in and out, and queries."""
 
 import datetime
+import sqlite3
 from collections.abc import Iterator
-from decimal import Decimal
+from decimal import ROUND_DOWN, Decimal, localcontext
 
 import duckdb
 import pandas as pd
@@ -20,7 +21,7 @@ class RoundTripTest(HeapCase):
     def test_every_type_through_pyarrow(self) -> None:
         for seed in range(12):
             given, expected = random_table(seed)
-            self.heap.frame(str(seed)).append(given)
+            self.heap.frame(str(seed)).append(given, drop_time_zones=True)
             self.reopen()
             frame = self.heap.frame(str(seed))
             for back in (pa.table(frame), frame.to_arrow()):
@@ -35,7 +36,7 @@ class RoundTripTest(HeapCase):
             given, expected = (table.drop_columns(["decimal256(50, 4)", "duration[s]"])
                                for table in random_table(seed))
             frame = self.heap.temporary_frame()
-            frame.append(pl.DataFrame(given))
+            frame.append(pl.DataFrame(given), drop_time_zones=True)
             for back in (pl.DataFrame(frame), frame.lazy().collect()):
                 self.assertEqual(back.schema, pl.DataFrame(expected).schema)
                 self.assertTrue(back.equals(pl.DataFrame(expected)), seed)
@@ -54,12 +55,54 @@ class RoundTripTest(HeapCase):
         for column in (pa.array([[1]]), pa.array([{"a": 1}]), pa.array([datetime.time(1)]),
                        pa.array([bytes(16)], pa.uuid()), pa.array([2**63], pa.uint64()),
                        pa.array([Decimal(2**63)]), pa.array([Decimal("1e-19")]),
-                       pa.array([], pa.list_(pa.int8()))):
+                       pa.array([], pa.list_(pa.int8())), pa.array([1], pa.bool8()),
+                       pa.array(pd.period_range("2024-01", periods=2, freq="M").array)):
             with self.assertRaisesRegex(farheap.InvalidArgument, '"odd one"'):
                 frame.append({"odd one": column})
         self.assertEqual(frame.schema.names, [])
         with self.assertRaises(TypeError):
             frame.append([1, 2])
+
+    def test_a_time_zone_goes_only_on_request(self) -> None:
+        frame = self.heap.frame("rows")
+        noon = pd.Timestamp("2024-01-01 12:00", tz="Asia/Tokyo")
+        for column in (pa.array([noon]), pa.array([noon]).dictionary_encode(),
+                       [noon + pd.Timedelta(1)], [datetime.datetime(2024, 1, 1), noon]):
+            with self.assertRaisesRegex(farheap.InvalidArgument, '"at".*time zone'):
+                frame.append({"at": column})
+        frame.append({"at": [noon]}, drop_time_zones=True)
+        self.assertEqual(frame.to_arrow().to_pydict(), {"at": [datetime.datetime(2024, 1, 1, 3)]})
+
+    def test_lists_of_times_are_not_rounded(self) -> None:
+        frame = self.heap.frame("rows")
+        day, evening = datetime.date(2024, 1, 1), datetime.datetime(2024, 1, 2, 20)
+        exact = {"at": [pd.Timestamp(1001), None], "took": [None, pd.Timedelta(1001)]}
+        frame.append({**exact, "mixed": [day, evening], "gap": [evening, pd.NaT]})
+        self.assertEqual(frame.to_arrow().to_pydict(), {
+            **exact, "mixed": [datetime.datetime(2024, 1, 1), evening], "gap": [evening, None]})
+        self.assertEqual(frame.filter(col("mixed").is_in([day, evening])).count(), 2)
+        self.assertRaises(farheap.InvalidArgument, col("at").floor, pd.Timedelta(1500))
+
+    def test_batches_must_have_the_same_columns(self) -> None:
+        frame = self.heap.frame("rows")
+        first = pa.record_batch({"a": [1], "b": [2], "c": [Decimal("1.5")]})
+        for second in (first.select(["b", "a", "c"]), first.select(["a"]),
+                       first.set_column(0, "a", pa.array([2.5])),
+                       first.set_column(2, "c", pa.array([Decimal("2.25")]))):
+            for rows in ([first, second], pa.RecordBatchReader.from_batches(first.schema, [second])):
+                with self.assertRaisesRegex(farheap.InvalidArgument, "a batch has the columns"):
+                    frame.append(rows)
+        frame.append([first, first.replace_schema_metadata({"file": "2"})])
+        self.assertEqual(frame.count(), 2)
+
+    def test_an_iterator_runs_on_the_callers_thread(self) -> None:
+        frame = self.heap.frame("rows")
+        with localcontext(rounding=ROUND_DOWN):
+            frame.append(pa.record_batch({"n": [Decimal("1.9").quantize(1)]}) for _ in range(2))
+        self.assertEqual(frame.aggregate(sum=col("n").sum()), {"sum": 2})
+        cursor = sqlite3.connect(":memory:").execute("values (1), (2), (3)")
+        frame.append(pa.record_batch({"n": row}) for row in cursor)
+        self.assertEqual(frame.count(), 5)
 
     def test_a_failed_append_adds_nothing(self) -> None:
         def batches() -> Iterator[pa.RecordBatch]:

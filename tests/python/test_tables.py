@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from operator import methodcaller
@@ -47,6 +48,33 @@ class MapTest(HeapCase):
         self.assertEqual(set(far), set(range(100_000)) - set(keys))
         far.clear()
         self.assertFalse(far)
+
+    def test_an_update_sees_its_earlier_entries(self) -> None:
+        far, again = self.heap.map("far", str, int), self.heap.map("far", str, int)
+        far.update((word, again.get(word, 0) + 1) for word in "abaa")
+        self.assertEqual(far, {"a": 3, "b": 1})
+
+    def test_a_failed_update_keeps_its_earlier_entries(self) -> None:
+        far: Any = self.heap.map("far", int, float)
+        self.assertRaises(ZeroDivisionError, far.update, ((i, 1 / i) for i in (1, 2, 0, 3)))
+        self.assertRaises(TypeError, far.update, {4: 0.25, 5: None, 6: 0.0})
+        self.assertRaises(TypeError, far.delete_many, [1, "2", 4])
+        self.assertEqual(far, {2: 0.5, 4: 0.25})
+
+    def test_a_flush_within_an_update_saves_its_earlier_entries(self) -> None:
+        def entries() -> Iterator[tuple[int, int]]:
+            yield 1, 1
+            self.heap.flush()
+            self.assertEqual(farheap.roots(self.name)[0].count, 1)
+
+        self.heap.map("far", int, int).update(entries())
+
+    def test_one_key_is_not_taken_for_several(self) -> None:
+        far = self.heap.map("far", str, int)
+        far.update(a=1, b=2, ab=3)
+        self.assertRaises(TypeError, far.delete_many, "ab")
+        self.assertRaises(TypeError, far.get_many, "ab")
+        self.assertEqual(len(far), 3)
 
     def test_threads(self) -> None:
         far = self.heap.map("far", int, int)
