@@ -120,10 +120,10 @@ batch that was open, and may be dropped once its own shard has saved that batch.
 | Save | `Outbox::save` copies entries out, and marks them clean |
 | Order | `Outbox::save_first` and `Barrier::hold_erasure` |
 | Is it saved? | `Outbox::is_saved` |
-| Flush | `Barrier::flush`, or `flush_container` for a count or a scan |
+| Flush | `Barrier::flush`, with a `Flush` that says what to save |
 
 A *barrier* saves everything that is dirty, for `flush()` or for the runtime itself. A bitmap marks where dirty objects are, so it costs what is dirty, and not what is local.
-Beside busy threads it is spread evenly over about 0.7 s, so that it delays no query. A container also lists the keys that it dirties while they are few, so `size()` and loops usually need no barrier.
+While the program fetches or makes objects, it is spread evenly over up to 0.7 s, so that it delays no query. A container also lists the keys that it dirties while they are few, so `size()` and loops usually need no barrier.
 
 If the program does not flush, the runtime starts that barrier once it is cheap beside the other saving, the frees have waited long enough (a minute at most), their list grows large, or the pool refuses an allocation.
 A program may still remove the pointer to an object that it has freed. So within 10 s of a `Ptr::free`, the first two only set the held erasures aside, and release those of the time before. Between heaps, `heap/foreign_objects.hpp` keeps the order of `make`, and `heap/foreign_pointers.hpp` that of `free`.

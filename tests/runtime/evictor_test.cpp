@@ -115,7 +115,7 @@ TEST_F(EvictorTest, KeepsHalfASecondOfMissesFreeOnlyWhereSavesMayStall) {
   crowd_budget();
   // Misses take 50 MiB a second.
   const auto free_mib_after = [&](Duration length, std::uint64_t segments_a_step) {
-    for (const Instant end = now_ + length; now_ < end; now_ += 100ms) {
+    for (const Instant end = now_ + length; now_ < end; now_ += 10ms) {
       add(segments_a_step * kLargeInASegment, 0);
       evictor_.stall_room().revise(now_);
       while (evictor_.step(now_, {0, 0, Reach::kAny})) {
@@ -123,9 +123,9 @@ TEST_F(EvictorTest, KeepsHalfASecondOfMissesFreeOnlyWhereSavesMayStall) {
     }
     return static_cast<double>(store_.log.free_bytes()) / kMiB;
   };
-  EXPECT_NEAR(free_mib_after(1s, 20), 16, 1);
+  EXPECT_NEAR(free_mib_after(1s, 2), 16, 1);
   evictor_.stall_room().expect_stalls();
-  EXPECT_NEAR(free_mib_after(5s, 20), 25, 2);
+  EXPECT_NEAR(free_mib_after(5s, 2), 25, 2);
   free_mib_after(10s, 0);
   EXPECT_LT(evictor_.stall_room().bytes(512 * kMiB), kMiB);
 }

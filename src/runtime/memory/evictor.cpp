@@ -321,7 +321,7 @@ Evictor::SweepPtr Evictor::end_pass(Desk& desk, SweepPtr sweep, Instant now) {
     const Duration pause = wants_admission ? kLongestHoldBack : unsaved ? kSaveTime : kPinTime;
     set_aside(desk, std::move(sweep), now + std::max(pause, waited / 4), wants_admission);
     return nullptr;
-  } else if (lacking_bytes(0) > 0) {
+  } else if (lacking_bytes(0) > -slack_bytes()) {
     stall_room_.note_freed(block.bytes);
   }
   finish(desk, std::move(sweep));

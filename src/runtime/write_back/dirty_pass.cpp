@@ -117,7 +117,8 @@ void DirtyPass::revise_pressure(Instant now) {
     lag = std::max(lag, now - parts_[index].late_at.load(std::memory_order_relaxed));
   });
   set_pressure(static_cast<Pressure>(std::min(lag, kMostLag) * kFullPressure / kMostLag));
-  if (lag >= kLagPerStep) outbox_.room().borrow_if_full(Saver::kBarrier);
+  if (std::max(lag, now - task_rests_until_) >= kLagPerStep)
+    outbox_.room().borrow_if_full(Saver::kBarrier);
 }
 
 void DirtyPass::set_pressure(Pressure next) {

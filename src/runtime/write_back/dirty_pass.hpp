@@ -36,7 +36,7 @@ class DirtyPass {
   // For the barrier's task.
   /// For one container, or with null for all that are flushed.
   void start(const SavedContainer* only, Extra extra, Instant now);
-  /// Compares its progress with its schedule.
+  /// Compares its progress with its schedule, and borrows room if it is behind that or its pace.
   void revise_pressure(Instant now);
   bool has_work(Duty duty, Instant now) { return most_due(duty, now) != nullptr; }
   /// Saves some, if the outbox has room.
