@@ -8,4 +8,4 @@
 
 **Fix.** The put gives both back, waits, and starts again.
 
-**Test.** `PassingReadTest.PutsThatWaitForTheVisitorHoldNoMemory`.
+**Test.** `OwnFetchTest.PutsThatWaitForTheVisitorHoldNoMemory`.

@@ -40,11 +40,14 @@ A request costs both sides about 5 µs whatever it carries, so a busy program ga
 
 | Lane | For | A read leaves |
 |---|---|---|
-| Kept, one for each [keeper](#partitions-and-pipelines) | Pipelines, and threads that their tasks keep busy | When the request is full, the keeper is idle, or a short time that grows with the load has passed. These lanes [ask only the preferred copies](../read-requests.md) while those keep up. |
+| Kept, one for each [keeper](#partitions-and-pipelines) | Threads that their tasks keep busy, and a lone pipeline that the background thread relieves | When the request is full, the keeper is idle, or a short time that grows with the load has passed. These lanes [ask only the preferred copies](../read-requests.md) while those keep up. |
 | Private, a few | Other threads that keep missing at the same time | At once |
 | Common | Lone misses, scans, threads that share a core, and all reads of a server that has a queue | At once, unless threads share a core |
 
-Outside the common lane a heap has at most 128 sockets, and takes them only from the lowest quarter of the process's descriptors.
+Other pipelines use no lane. Each borrows *direct links*, which no other thread touches, and gathers as a kept lane does. Whoever else wants the object of such an [own fetch](../own-fetches.md) takes its slot.
+A read that is late or odd goes to the common lane, and so do new ones while its link rests. A value that is not worth keeping is read on the reply, and never becomes an entry.
+
+Outside the common lane a heap has at most 128 sockets in lanes and 96 in direct links, and takes them only from the lowest quarter of the process's descriptors.
 
 | Problem | Rule |
 |---|---|
@@ -74,7 +77,7 @@ so that a partition's misses fill one request.
 Busy threads show in a *roster* that they are running, and each works out from it which partitions it is the *keeper* of. It serves those in short *turns*.
 Every part has its own locks, so any thread can do the work of a keeper that has stalled.
 
-A [pipeline](../../docs/guides/pipelines.md) sends each visit to its key's keeper. That hashes all that have come, loads their buckets, loads their objects, and then runs them. A keeper whose turns are long gives up some of its keys.
+A [pipeline](../../docs/guides/pipelines.md) sends each visit to its key's keeper. That hashes all that have come, loads their buckets, loads their objects, and then runs them. With more keepers than preferred servers, each has one server, of either copy, and gets only keys that it holds. A keeper whose turns are long gives up some of its keys.
 If a visit is not run in time, its sender takes it back. Each side must first take the visit's *receipt*, so it runs once. One that still cannot go on becomes a task, and makes the ordinary call.
 
 ## Eviction

@@ -32,7 +32,7 @@ elements. A seed takes about 0.1 s. Some races show once in 3,000 seeds, so run 
 |---|---|
 | `HashMap` | Reads, stores, `update`, erasures, both guards, groups, `get_many`, loops, `size`, `clear`, `evict`, `prefetch`, `[] =`, `[] +=`, `[]++`, `at`, `try_emplace`, `insert_or_assign`, `erase_if` |
 | `OrderedMap` | The same without guards or batches, and ranges in both directions. The tree has up to three levels. |
-| `Pipeline` | Visits that read, update, block or throw, among a `HashMap`'s other calls. Some reads run on their fetches' trays. |
+| `Pipeline` | Visits that read, update, block or throw, among a `HashMap`'s other calls. Some reads run on their replies. |
 | `Loop`, only with `--mix loop` | The same visits, `insert`, `put`, `erase`, `flush` and `call`, with deadlines, and pipelines that are destroyed early |
 | Chains of visits, only with `--mix key-order` | Up to 33 visits of two keys in progress, among the `Loop` calls, with keepers that come, stall and go. Each must run after those started before it, and see their write. |
 | Dropped calls, only with `--mix dropped-calls` | A loop's writes, calls, batches and flushes, a pipeline's batch and a task. Each may fail, expire or throw. Its handle is destroyed, overwritten or cancelled, or outlives its pipeline, loop or thread. |

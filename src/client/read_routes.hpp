@@ -39,6 +39,10 @@ struct ShardRoute {
   bool operator==(const ShardRoute&) const = default;
 };
 
+/// Whether reads may go to the second copy while the preferred one is sound. Whatever spreads reads
+/// asks this, so a copy that is dearer to read, such as one on flash, is to be ruled out here.
+inline bool may_ask_either(const ShardRoute& route) { return route.count == 2; }
+
 struct ReadRoutes {
   protocol::HeapId heap = 0;
   std::vector<ReadServer> servers;

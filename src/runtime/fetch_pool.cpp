@@ -14,7 +14,7 @@ constexpr std::size_t kBudgetBytesPerFetch = 64 * kKiB;
 constexpr std::uint32_t kFetchesPerReserve = 64;
 // Heaps beyond this many have only the common fetches.
 constexpr std::size_t kMostReserves = 4096;
-constexpr std::size_t kBudgetBytesPerTrayByte = 64;
+constexpr std::size_t kBudgetBytesPerLentByte = 64;
 
 }  // namespace
 
@@ -75,33 +75,10 @@ bool FetchPool::has_room_for_reserve() const {
 }
 
 // Half of the addresses are left for heaps' reserves.
-bool FetchPool::has_more_trays() const {
-  return has_unused_trays_ || (tray_bytes_ < arena_.limit_bytes() / kBudgetBytesPerTrayByte &&
-                               count_ * sizeof(Fetch) < memory_.size() / 2);
-}
-
-std::span<Fetch> FetchPool::take_trays() {
-  const std::lock_guard lock(mutex_);
-  if (!unused_trays_.empty()) {
-    const std::span fetches = unused_trays_.back();
-    unused_trays_.pop_back();
-    has_unused_trays_ = !unused_trays_.empty();
-    return fetches;
-  }
-  if (!has_room_for_reserve()) return {};
-  const std::span trays(trays_.emplace_back(kFetchesPerReserve));
-  const std::span fetches = add(kFetchesPerReserve);
-  for (std::size_t i = 0; i < fetches.size(); ++i) fetches[i].tray = trays[i].bytes.data();
-  tray_bytes_ += trays.size_bytes();
-  arena_.charge(static_cast<std::int64_t>(trays.size_bytes()));
-  return fetches;
-}
-
-void FetchPool::give_back_trays(std::span<Fetch> fetches) {
-  if (fetches.empty()) return;
-  const std::lock_guard lock(mutex_);
-  unused_trays_.push_back(fetches);
-  has_unused_trays_ = true;
+bool FetchPool::may_lend() const {
+  const std::size_t loans = loans_.load(std::memory_order_relaxed);
+  return loans < kMostReserves / 2 && loans * kFetchesPerReserve * sizeof(Fetch) <
+                                          arena_.limit_bytes() / kBudgetBytesPerLentByte;
 }
 
 }  // namespace farheap::runtime

@@ -25,26 +25,29 @@ namespace farheap::runtime {
 
 class CoreSpace;
 
-/// See passing_reads.hpp. It becomes the last only with the fetch's slot locked.
-enum class TrayState : std::uint8_t { kEmpty, kFull, kBeingRead };
+/// Who may answer a fetch. See own_fetches.hpp for all but the first.
+enum class Hold : std::uint8_t { kShared, kOwn, kBeingRead, kLost };
 
 struct alignas(kCacheLineBytes) Fetch : client::Read {
-  /// An odd number of lines, so that trays spread over the cache's sets.
-  static constexpr std::size_t kTrayBytes = 17 * kCacheLineBytes;
-
-  bool is_being_read() const { return tray_state.load() == TrayState::kBeingRead; }
+  bool is_for_anyone() const { return hold.load() == Hold::kShared; }
+  bool is_being_read() const { return hold.load() == Hold::kBeingRead; }
+  /// The only way out of `kOwn`, for its owner and for others.
+  bool try_change_own_to(Hold next) {
+    Hold own = Hold::kOwn;
+    return hold.load() == own && hold.compare_exchange_strong(own, next);
+  }
 
   CoreSpace* space = nullptr;
-  /// Where a value goes that is not worth keeping. Most fetches have none.
-  char* tray = nullptr;
-  /// A larger value is not worth a stream.
-  std::uint32_t most_bytes = 0;
+  /// The `OwnFetches` that is using it, if any, and its place there.
+  std::atomic<const void*> owner{nullptr};
+  std::uint16_t place = 0;
   /// For its admission.
   std::uint16_t luck = 0;
-  std::uint16_t tray_bytes = 0;
-  std::atomic<TrayState> tray_state{TrayState::kEmpty};
-  /// Another caller wants the object too, so it should become an entry.
-  std::atomic<bool> is_joined{false};
+  /// A larger value is not worth a stream.
+  std::uint32_t most_bytes = 0;
+  std::atomic<Hold> hold{Hold::kShared};
+  /// Its owner wants the value only once, to read it, so it need not become an entry.
+  bool may_pass = false;
   /// What its ghost said.
   std::uint8_t leavings = 0;
   /// It is known once the answer has come.
@@ -75,19 +78,18 @@ class FetchPool {
     const std::span<Fetch> fetches_;
   };
 
-  /// Fetches with trays, for one owner.
-  class Trays {
+  /// Fetches for one thread. Some may still have references from their last use.
+  class Loan {
    public:
-    explicit Trays(FetchPool& pool) : pool_(pool), fetches_(pool.take_trays()) {}
-    Trays(const Trays&) = delete;
-    Trays& operator=(const Trays&) = delete;
-    ~Trays() { pool_.give_back_trays(fetches_); }
+    explicit Loan(FetchPool& pool) : reserve_(pool) { ++pool.loans_; }
+    Loan(const Loan&) = delete;
+    Loan& operator=(const Loan&) = delete;
+    ~Loan() { --reserve_.pool_.loans_; }
 
-    std::span<Fetch> fetches() const { return fetches_; }
+    std::span<Fetch> fetches() const { return reserve_.fetches_; }
 
    private:
-    FetchPool& pool_;
-    const std::span<Fetch> fetches_;
+    const Reserve reserve_;
   };
 
   /// Its memory is charged to the arena's budget.
@@ -124,21 +126,15 @@ class FetchPool {
   std::uint64_t content_of(const Fetch& fetch) const {
     return Index::content_of_fetch(number_of(fetch), fetch.hash);
   }
-  /// It does not touch the fetch.
-  bool may_have_tray(const Fetch& fetch) const { return number_of(fetch) >= common_count_; }
-  /// Whether the budget allows another `Trays`.
-  bool has_more_trays() const;
+  /// Whether the budget allows another `Loan`.
+  bool may_lend() const;
   /// For waits on these fetches.
   WatchBoard& board() { return board_; }
   /// No other pool in this process has had it.
   std::uint64_t id() const { return id_; }
-  std::size_t bytes() const { return (count_ * sizeof(Fetch)) + tray_bytes_; }
+  std::size_t bytes() const { return count_ * sizeof(Fetch); }
 
  private:
-  struct alignas(kCacheLineBytes) Tray {
-    std::array<char, Fetch::kTrayBytes> bytes;
-  };
-
   static constexpr std::uint32_t kStretch = 128;
   static inline std::atomic<std::uint64_t> last_id{0};
   static inline constinit thread_local std::uint32_t turn = 0;
@@ -153,8 +149,6 @@ class FetchPool {
   std::span<Fetch> take_reserve();
   void give_back(std::span<Fetch> reserve);
   bool has_room_for_reserve() const;
-  std::span<Fetch> take_trays();
-  void give_back_trays(std::span<Fetch> fetches);
 
   const std::uint64_t id_ = ++last_id;
   /// A power of two.
@@ -166,10 +160,7 @@ class FetchPool {
   std::atomic<std::uint32_t> count_{0};
   std::mutex mutex_;
   std::vector<std::span<Fetch>> unused_reserves_;
-  std::vector<std::span<Fetch>> unused_trays_;
-  std::atomic<bool> has_unused_trays_{false};
-  std::vector<std::vector<Tray>> trays_;
-  std::atomic<std::size_t> tray_bytes_{0};
+  std::atomic<std::size_t> loans_{0};
   WatchBoard board_;
 };
 

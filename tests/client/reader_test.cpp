@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/pause_point.hpp"
+#include "client/reader/direct_reader.hpp"
 #include "transport/datagram_server.hpp"
 
 namespace farheap::client {
@@ -74,13 +75,17 @@ class ReaderTest : public testing::Test, private ReadSink {
 
   ReadSink& sink() { return *this; }
 
-  Read& queue_read() {
+  Read& make_read() {
     Read& read = reads_.emplace_back();
     read.started = now;
     read.key = key;
     read.lane = lane;
     read.bulk = scans;
     read.retain();
+    return read;
+  }
+  Read& queue_read() {
+    Read& read = make_read();
     reader.enqueue(read);
     return read;
   }
@@ -492,7 +497,7 @@ class KeptLaneTest : public ReaderTest {
   }
 
   Polled turn_of(std::uint32_t thread, Duration later, bool is_busy = true) {
-    return reader.exchange(thread, thread, now + later, {kGather, is_busy});
+    return reader.exchange(thread, now + later, {kGather, is_busy});
   }
 
   bool is_answered_in_turn(const Read& read, std::uint32_t thread, Duration later,
@@ -539,16 +544,6 @@ TEST_F(KeptLaneTest, ReadsGatherUntilTheirKeeperHasBeenIdleForAsLongAsAnExchange
   EXPECT_LT(later, 45us);
 }
 
-TEST_F(KeptLaneTest, ReadsGatherForLongerAsTheirKeepersTurnsLengthen) {
-  const auto gather_with_turns_of = [&](Duration turn) {
-    for (const Instant end = now + 5ms; now < end; now += turn) turn_of(0, 0us);
-    return std::chrono::round<std::chrono::microseconds>(reader.gather_time_in_turns(0));
-  };
-  EXPECT_EQ(gather_with_turns_of(100us), 56us);
-  EXPECT_EQ(gather_with_turns_of(16us), 32us);
-  EXPECT_EQ(gather_with_turns_of(3us), 20us);
-}
-
 TEST_F(KeptLaneTest, ReadsThatAreQueuedTogetherEachReachTheirOwnServerOnce) {
   std::deque<Read> reads(90);
   LoadedServer one(3);
@@ -567,7 +562,7 @@ TEST_F(KeptLaneTest, ReadsThatAreQueuedTogetherEachReachTheirOwnServerOnce) {
   wide.enqueue(std::span(batch).first(2));  // These open the links.
   wide.enqueue(std::span(batch).subspan(2));
   for (const Instant end = Clock::now() + 30s; wide.has_work() && Clock::now() < end;) {
-    wide.exchange(0, 0, now, {});
+    wide.exchange(0, now, {});
     one.serve();
     other.serve();
   }
@@ -602,7 +597,7 @@ TEST_F(KeptLaneTest, AllThreadsTakeTheSameLaneInPlaceOfOneThatHasNoKeeper) {
   }
 }
 
-TEST_F(KeptLaneTest, ItGetsNoReadsWhileAPartnerHasStoppedInItThoughItsKeeperGoesOn) {
+TEST_F(KeptLaneTest, ItGetsNoReadsWhileAStandInHasStoppedInItThoughItsKeeperGoesOn) {
   const auto lanes_chosen_at = [&](Duration later) {
     for (const std::uint32_t thread : {0, 2}) turn_of(thread, later - kGather);
     for (const std::uint32_t thread : {0, 2}) turn_of(thread, later);
@@ -614,7 +609,7 @@ TEST_F(KeptLaneTest, ItGetsNoReadsWhileAPartnerHasStoppedInItThoughItsKeeperGoes
     EXPECT_EQ(lanes_chosen_at(200us), std::set{kept_lane_of(2)});
   });
   queue_read();
-  reader.exchange(1, 0, now, {kGather, true});
+  reader.poll_lane(lane, now, {});
   ASSERT_TRUE(has_stopped);
   EXPECT_EQ(lanes_chosen_at(400us), std::set{kept_lane_of(0)});
 }
@@ -658,16 +653,6 @@ TEST_F(KeptLaneTest, AScanGivesWayToAKeepersFrequentReads) {
   EXPECT_EQ(reader.stats().requests, requests + 1);
 }
 
-TEST_F(KeptLaneTest, WhicheverOfTwoPartnersComesFirstSendsForBoth) {
-  queue_read();
-  ASSERT_TRUE(turn_of(0, 0us).sent);
-  queue_read();
-  EXPECT_FALSE(turn_of(0, kGather - 2us).sent);
-  EXPECT_FALSE(reader.exchange(1, 0, now + kGather - 1us, {kGather, true}).sent);
-  EXPECT_TRUE(reader.exchange(1, 0, now + kGather, {kGather, true}).sent);
-  EXPECT_FALSE(turn_of(0, kGather).sent);
-}
-
 TEST_F(KeptLaneTest, KeepersShareOneLinkToAServerWithAQueue) {
   reader.set_routes({.servers = {first.route()}, .shards = {{1, {0}}}});
   const auto sockets_used = [&] {
@@ -681,6 +666,158 @@ TEST_F(KeptLaneTest, KeepersShareOneLinkToAServerWithAQueue) {
   first.load = 0;
   now += 1s;
   EXPECT_EQ(sockets_used(), 4U);
+}
+
+class DirectReaderTest : public ReaderTest {
+ protected:
+  struct Sink final : DirectSink {
+    void expect(std::span<Read* const> /*reads*/) override {}
+    void answered(std::span<const Answer> answers, Instant /*now*/) override {
+      for (const Answer& answer : answers) EXPECT_TRUE(answer.read->claim());
+      answered_reads += answers.size();
+    }
+    bool try_share(Read& read) override {
+      if (wants_reads) read.retain();
+      shared_reads += wants_reads ? 1 : 0;
+      return wants_reads;
+    }
+
+    bool wants_reads = true;
+    std::size_t answered_reads = 0;
+    std::size_t shared_reads = 0;
+  };
+
+  Read& send_read(DirectReader& by) {
+    now += gap;
+    Read& read = make_read();
+    by.enqueue(read);
+    by.exchange(now, false);
+    return read;
+  }
+  /// The clock stands still meanwhile.
+  bool is_answered(DirectReader& by, const Read& read, std::vector<LoadedServer*> servers) {
+    for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
+      for (LoadedServer* server : servers) server->serve();
+      by.exchange(now + kTrip, true);
+      reader.poll(now);
+      reader.poll(now + kTrip);
+    }
+    return read.is_claimed();
+  }
+  void read_through(DirectReader& by) {
+    EXPECT_TRUE(is_answered(by, send_read(by), {&first, &second}));
+  }
+
+  Sink own;
+  DirectReader direct{reader, own};
+};
+
+TEST_F(DirectReaderTest, AsksItsOwnServerIfThatHasACopyAndElseThePreferredOne) {
+  for (const protocol::ServerId server : {0, 1, 2, 3}) {
+    first.reads = second.reads = 0;
+    direct.aim_at(server, 0);
+    read_through(direct);
+    EXPECT_EQ(second.reads, server == 2 ? 1U : 0U);
+    EXPECT_EQ(first.reads + second.reads, 1U);
+  }
+  EXPECT_EQ(own.answered_reads, 4U);
+}
+
+TEST_F(DirectReaderTest, AServerThatHasLeftTheRoutesGetsNoFurtherRead) {
+  direct.aim_at(2, 0);
+  read_through(direct);
+  reader.set_routes({.servers = {first.route(), second.route()}, .shards = {{1, {0}}}});
+  read_through(direct);
+  EXPECT_EQ(second.reads, 1U);
+}
+
+TEST_F(DirectReaderTest, ALateReadIsAnsweredByTheOtherCopy) {
+  const Read& read = send_read(direct);
+  direct.exchange(now += 1ms, false);
+  EXPECT_TRUE(is_answered(direct, read, {&second}));
+  EXPECT_EQ(own.answered_reads, 0U);
+  direct.exchange(now += 10ms, false);
+  EXPECT_EQ(read.references, 1U);
+}
+
+TEST_F(DirectReaderTest, ALateReplyThatComesBeforeTheOtherCopysIsUsed) {
+  const Read& read = send_read(direct);
+  direct.exchange(now += 1ms, false);
+  ASSERT_EQ(own.shared_reads, 1U);
+  EXPECT_TRUE(is_answered(direct, read, {&first}));
+  EXPECT_EQ(first.reads, 1U);
+}
+
+TEST_F(DirectReaderTest, ALateReplyIsNotGivenToAReadThatIsNoLongerWanted) {
+  own.wants_reads = false;
+  const Read& read = send_read(direct);
+  direct.exchange(now += 1ms, false);
+  for (const Instant end = Clock::now() + 30s; reader.stats().replies == 0 && Clock::now() < end;) {
+    first.serve();
+    direct.exchange(now + kTrip, true);
+  }
+  EXPECT_EQ(reader.stats().replies, 1U);
+  EXPECT_FALSE(read.is_claimed());
+  EXPECT_EQ(read.references, 1U);
+}
+
+TEST_F(DirectReaderTest, AReplyIsNotLateForItsThreadsAbsence) {
+  send_read(direct);
+  while (first.reads == 0) first.serve();
+  direct.exchange(now + 1s, false);
+  EXPECT_EQ(own.answered_reads, 1U);
+}
+
+TEST_F(DirectReaderTest, ASilentServerMakesFewReadsLateAndIsUsedAgainOnceItAnswers) {
+  direct.aim_at(2, 0);
+  for (int i = 0; i < 2000; ++i) {
+    const Read& read = send_read(direct);
+    direct.exchange(now += 500us, false);
+    ASSERT_TRUE(is_answered(direct, read, {&first}));
+  }
+  EXPECT_LT(reader.stats().hedged_reads, 20U);
+  second.serve();
+  now += 1s;
+  read_through(direct);
+  EXPECT_EQ(own.answered_reads, 1U);
+}
+
+TEST_F(DirectReaderTest, AServerWithAQueueIsLeftToTheSharedLinks) {
+  first.load = 1;
+  for (int i = 0; i < 10; ++i) read_through(direct);
+  EXPECT_EQ(own.answered_reads, 1U);
+}
+
+TEST_F(DirectReaderTest, ReadsGatherForLongerAsTheirThreadsTurnsLengthenButNotWhileItIsIdle) {
+  const auto gather_with_turns_of = [&](Duration turn, bool is_idle) {
+    for (const Instant end = now + 5ms; now < end; now += turn) direct.exchange(now, false);
+    gap = {};
+    const Read& earlier = send_read(direct);
+    const Instant sent = now;
+    const Read& read = send_read(direct);
+    for (const auto requests = reader.stats().requests; reader.stats().requests == requests;)
+      direct.exchange(now += 1us, is_idle);
+    EXPECT_TRUE(is_answered(direct, earlier, {&first}) && is_answered(direct, read, {&first}));
+    return now - sent;
+  };
+  EXPECT_GT(gather_with_turns_of(100us, false), 30us);
+  EXPECT_EQ(gather_with_turns_of(3us, false), 20us);
+  EXPECT_LT(gather_with_turns_of(3us, true), 10us);
+}
+
+TEST_F(DirectReaderTest, ReadersThatComeAndGoUseOneSocket) {
+  for (int i = 0; i < 5; ++i) {
+    DirectReader brief(reader, own);
+    read_through(brief);
+  }
+  EXPECT_EQ(first.client_ports.size(), 1U);
+}
+
+TEST_F(DirectReaderTest, BeyondTheLimitOnSocketsReadsAreShared) {
+  std::deque<DirectReader> many;
+  for (int i = 0; i < 200; ++i) read_through(many.emplace_back(reader, own));
+  EXPECT_LE(first.client_ports.size(), 97U);
+  EXPECT_GE(own.shared_reads, 104U);
 }
 
 class BadPathTest : public ReaderTest, public testing::WithParamInterface<PathFault> {};

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <chrono>
+#include <map>
 #include <set>
 #include <thread>
 #include <vector>
@@ -71,19 +72,105 @@ TEST(Roster, NobodyIsLateForAStallThatStoppedTheOnlookerToo) {
             Roster::kNobody);
 }
 
+/// Servers 1 to `width` have the preferred copies, and the next `seconds` have the others.
+client::ReadRoutes routes_of_width(std::uint32_t width, std::uint32_t seconds) {
+  client::ReadRoutes routes;
+  for (std::uint32_t server = 0; server < width + seconds; ++server)
+    routes.servers.push_back({server + 1});
+  for (std::uint32_t shard = 0; shard < 64; ++shard) {
+    routes.shards.push_back(
+        seconds == 0 ? client::ShardRoute{1, {shard % width}}
+                     : client::ShardRoute{2, {shard % width, width + (shard / width % seconds)}});
+  }
+  return routes;
+}
+
+/// For each keeper, how many of 32,768 even keys it has in each shard.
+std::vector<std::map<protocol::ShardIndex, int>> keys_by_keeper(
+    const ShardDeal& deal, const std::vector<Shares::Weight>& weights) {
+  Shares shares;
+  shares.follow(deal, weights);
+  std::vector<std::map<protocol::ShardIndex, int>> keys(weights.size());
+  for (protocol::ShardIndex shard = 0; shard < 64; ++shard) {
+    for (std::uint64_t low = 0; low < 512; ++low)
+      ++keys.at(shares.of_key((std::uint64_t{shard} << 58) + (low * 2533)))[shard];
+  }
+  return keys;
+}
+
+std::vector<int> percents_for(const client::ReadRoutes& routes, std::size_t partitions,
+                              const std::vector<Shares::Weight>& weights) {
+  ShardDeal deal(partitions);
+  deal.follow(routes);
+  std::vector<int> percents;
+  for (const auto& by_shard : keys_by_keeper(deal, weights)) {
+    int keys = 0;
+    for (const auto& [shard, count] : by_shard) keys += count;
+    percents.push_back(((keys * 100) + 16384) / 32768);
+  }
+  return percents;
+}
+
 TEST(Shares, FollowTheWeightsWhateverThePartitions) {
-  const auto keys_for = [](std::size_t partitions, const std::vector<Shares::Weight>& weights) {
-    Shares shares;
-    shares.cut(partitions, weights);
-    std::vector<int> keys(weights.size());
-    for (std::size_t partition = 0; partition < partitions; ++partition) {
-      for (std::uint64_t hash = 0; hash < 32; ++hash) ++keys.at(shares.of_key(partition, hash));
+  EXPECT_EQ(percents_for(routes_of_width(4, 0), 8, {9, 9, 9, 9, 9, 9, 9}), std::vector(7, 14));
+  EXPECT_EQ(percents_for(routes_of_width(4, 4), 4, {32, 8, 24}), (std::vector{50, 13, 38}));
+  EXPECT_EQ(percents_for(routes_of_width(4, 4), kMostPartitions, {4}), std::vector{100});
+}
+
+TEST(Shares, FollowTheWeightsOfKeepersThatHaveAServerEach) {
+  EXPECT_EQ(percents_for(routes_of_width(4, 4), 8, {32, 32, 32, 32, 32, 32, 32, 32}),
+            std::vector(8, 13));
+  EXPECT_EQ(percents_for(routes_of_width(4, 4), 8, {25, 25, 25, 25, 32, 32, 32}),
+            std::vector(7, 14));
+  EXPECT_LT(percents_for(routes_of_width(4, 4), 8, {8, 32, 32, 32, 32, 32, 32, 32})[0], 6);
+}
+
+TEST(Shares, GiveAKeeperWithAServerOnlyKeysThatItHasWhateverThePoolsShape) {
+  int seated = 0;
+  for (std::uint32_t shape = 0; shape < 8 * 9; ++shape) {
+    const std::uint32_t width = 1 + (shape % 8);
+    client::ReadRoutes routes = routes_of_width(width, shape / 8);
+    routes.shards[5] = {};
+    ShardDeal deal(kMostPartitions);
+    deal.follow(routes);
+    for (const std::size_t keepers : {1, 2, 3, 4, 5, 7, 8, 13, 16, 64}) {
+      const auto keys = keys_by_keeper(deal, std::vector(keepers, Shares::kFullWeight));
+      std::set<protocol::ServerId> servers;
+      for (std::size_t keeper = 0; keeper < keepers; ++keeper) {
+        const protocol::ServerId server = deal.servers()->of_keeper(keeper, keepers).server;
+        if (server == 0) continue;
+        ++seated;
+        EXPECT_FALSE(keys[keeper].empty()) << shape << ", " << keepers;
+        servers.insert(server);
+        for (const auto& [shard, count] : keys[keeper]) {
+          const auto [first, second] = routes.shards[shard].servers;
+          EXPECT_TRUE(shard == 5 || first + 1 == server || second + 1 == server);
+        }
+      }
+      EXPECT_LE(servers.size(), 2 * width);
     }
-    return keys;
-  };
-  EXPECT_EQ(keys_for(8, {9, 9, 9, 9, 9, 9, 9}), (std::vector{37, 36, 37, 36, 37, 36, 37}));
-  EXPECT_EQ(keys_for(3, {32, 8, 24}), (std::vector{48, 12, 36}));
-  EXPECT_EQ(keys_for(kMostPartitions, {4}), std::vector{2048});
+  }
+  EXPECT_GT(seated, 1000);
+}
+
+TEST(ServerDeal, SpreadsReadsOnlyForKeepersBeyondTheHeapsWidth) {
+  const ServerDeal deal(routes_of_width(4, 4));
+  EXPECT_EQ(deal.servers_for(4), 0U);
+  EXPECT_EQ(deal.servers_for(7), 7U);
+  EXPECT_EQ(deal.servers_for(16), 8U);
+  EXPECT_EQ(deal.of_keeper(10, 16).server, 3U);
+  EXPECT_EQ(deal.of_keeper(10, 16).turn, 1U);
+}
+
+TEST(ServerDeal, StillHasAServerForEachOfSevenKeepersOnceOneOfEightHasFailed) {
+  for (std::uint32_t failed = 0; failed < 8; ++failed) {
+    client::ReadRoutes routes = routes_of_width(4, 4);
+    for (client::ShardRoute& route : routes.shards) {
+      if (route.servers[0] == failed) std::swap(route.servers[0], route.servers[1]);
+      if (route.servers[1] == failed) route.count = 1;
+    }
+    EXPECT_EQ(ServerDeal(routes).servers_for(7), 7U) << failed;
+  }
 }
 
 TEST(Roster, AKeeperHasLessWeightWhileItsTurnsAreLongerThanOthers) {

@@ -22,19 +22,6 @@ constexpr Duration kGoneTime = 20ms;
 Duration short_look_gap(Pace pace) { return pace.gather_time / 5; }
 Duration away_time_for_the_idle(Pace pace) { return pace.gather_time * 3 / 5; }
 
-// Reads stop gathering once their keeper has been idle for about as long as an exchange takes.
-constexpr Duration kExchangeTime = 4us;
-constexpr Duration kLongestIdleTurn = 2us;
-// It is not zero, so that reads still gather at a busy server.
-constexpr Duration kLeastGather = 1ns;
-
-constexpr Duration kLongestUsualTurn = 50us;
-constexpr Duration kTurnMemory = 250us;
-constexpr Duration kShortestBusyGather = 20us;
-constexpr Duration kLongestBusyGather = 56us;
-
-// With fewer, a lone thread does better to keep them.
-constexpr int kLinksWorthRelieving = 3;
 // It leaves the background thread time for write-back.
 constexpr Duration kReliefGather = 24us;
 constexpr Duration kReliefTime = 60us;
@@ -55,34 +42,26 @@ Polled KeptLanes::serve_in_turn(Kept& lane, Instant now, Pace pace) {
   return is_relieved ? Polled{} : try_serve(lane, now, pace);
 }
 
-void KeptLanes::pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy) {
+void KeptLanes::pulse(LaneIndex own, Instant now, bool is_busy) {
   note_use(own);
   if (is_busy) busy_cores_.note(sched_getcpu(), now);
   Kept& lane = at(own);
   lane.pulsed_at.store(now, kHint);
-  const auto bit_if_moving = [&](LaneIndex each) {
-    return is_held_up(each, now) ? 0 : only_bit(each);
-  };
-  lane.served.store(bit_if_moving(own) | bit_if_moving(shared), kHint);
+  lane.was_held_up.store(is_held_up(own, now), kHint);
   lane.pulse.store(now, kHint);
 }
 
-Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace) {
+Polled KeptLanes::serve_own(LaneIndex own, Instant now, Pace pace) {
   Kept& lane = at(own);
-  const Duration turn = std::clamp(now - lane.last_turn.load(kHint), {}, kLongestUsualTurn);
-  const Duration mean = lane.mean_turn.load(kHint);
-  lane.mean_turn.store(mean + ((turn - mean) * turn.count() / kTurnMemory.count()), kHint);
   Duration idle = lane.idle_since_send.load(kHint);
-  if (!pace.is_busy) idle += std::min(turn, kLongestIdleTurn);
+  if (!pace.is_busy) idle += std::clamp(now - lane.last_turn.load(kHint), {}, kLongestIdleTurn);
   if (idle >= kExchangeTime) pace.gather_time = std::min(pace.gather_time, kLeastGather);
   // A locked instruction would wait for the pulse's line, so that is written last.
   const bool pulses = now >= lane.pulsed_at.load(kHint) + pulse_gap(pace);
   if (pulses) prefetch_for_write(&lane.pulse);
-  Polled polled = serve_in_turn(at(shared), now, pace);
-  if (own != shared) polled.add(serve_in_turn(lane, now, pace));
+  const Polled polled = serve_in_turn(lane, now, pace);
   if (pulses) {
-    pulse(own, shared, polled.replied || polled.sent ? std::max(now, Clock::now()) : now,
-          pace.is_busy);
+    pulse(own, polled.replied || polled.sent ? std::max(now, Clock::now()) : now, pace.is_busy);
   }
   lane.last_turn.store(now, kHint);
   lane.idle_since_send.store(polled.sent ? Duration{} : idle, kHint);
@@ -92,11 +71,6 @@ Polled KeptLanes::serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace p
 void KeptLanes::leave(LaneIndex own, Instant now) {
   at(own).pulsed_at.store({}, kHint);
   at(own).pulse.store(now - kGoneTime, kHint);
-}
-
-// Turns lengthen as their thread runs short of time, and only then are packets worth a long wait.
-Duration KeptLanes::gather_time(LaneIndex own) const {
-  return std::clamp(2 * at(own).mean_turn.load(kHint), kShortestBusyGather, kLongestBusyGather);
 }
 
 bool KeptLanes::is_due_to_look(LaneIndex own, Instant now, Pace pace) const {
@@ -113,8 +87,7 @@ bool KeptLanes::look_round(LaneIndex own, Instant now, Pace pace) {
   for_each_bit(used, [&](std::size_t lane) {
     const Duration silence = now - at(lane).pulse.load(kHint);
     // The thread that has stopped in a lane need not be its keeper.
-    const bool is_doubtful =
-        silence >= kAwayTime || (at(lane).served.load(kHint) & only_bit(lane)) == 0;
+    const bool is_doubtful = silence >= kAwayTime || at(lane).was_held_up.load(kHint);
     if (silence >= kGoneTime || (is_doubtful && is_held_up(static_cast<LaneIndex>(lane), now)))
       return;
     usable |= only_bit(lane);
@@ -128,13 +101,12 @@ bool KeptLanes::look_round(LaneIndex own, Instant now, Pace pace) {
 
 bool KeptLanes::serve_deserted(Instant now, Pace pace) {
   const Instant since = now - (pace.is_busy ? kAwayTime : away_time_for_the_idle(pace));
-  std::uint64_t deserted = used_.load(kHint);
-  for_each_bit(deserted, [&](std::size_t lane) {
-    if (at(lane).pulse.load(kHint) > since) deserted &= ~at(lane).served.load(kHint);
-  });
   bool replied = false;
-  for_each_bit(deserted,
-               [&](std::size_t lane) { replied |= try_serve(at(lane), now, pace).replied; });
+  for_each_bit(used_.load(kHint), [&](std::size_t index) {
+    Kept& lane = at(index);
+    if (lane.pulse.load(kHint) <= since || lane.was_held_up.load(kHint))
+      replied |= try_serve(lane, now, pace).replied;
+  });
   return replied;
 }
 

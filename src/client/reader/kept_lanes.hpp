@@ -19,6 +19,9 @@ namespace farheap::client {
 
 class KeptLanes {
  public:
+  /// With fewer, a lone thread does better to keep them.
+  static constexpr int kLinksWorthRelieving = 3;
+
   Lane& links_of(LaneIndex lane) { return at(lane).links; }
   /// Call it before a read is queued there.
   void note_use(LaneIndex lane) {
@@ -34,12 +37,10 @@ class KeptLanes {
     return static_cast<LaneIndex>(std::countr_zero(onward != 0 ? onward : usable));
   }
 
-  /// For a lane's keeper, in each of its turns. It serves `shared` too, as that one's keeper does.
-  Polled serve_own(LaneIndex own, LaneIndex shared, Instant now, Pace pace);
+  /// For a lane's keeper, in each of its turns.
+  Polled serve_own(LaneIndex own, Instant now, Pace pace);
   /// Until its keeper's next turn, others serve it, and give it no more of their reads.
   void leave(LaneIndex own, Instant now);
-  /// How long its reads should gather, going by the length of its turns.
-  Duration gather_time(LaneIndex own) const;
   /// Whether that keeper should now call `look_round`.
   bool is_due_to_look(LaneIndex own, Instant now, Pace pace) const;
   /// Notes which other lanes can take reads, and serves the deserted ones. This and the next two
@@ -58,15 +59,13 @@ class KeptLanes {
   struct Kept {
     /// Other keepers read this line.
     alignas(kCacheLineBytes) std::atomic<Instant> pulse{};
-    /// A bit for each lane that the keeper was serving then, and found not held up.
-    std::atomic<std::uint64_t> served{0};
+    /// Whether the keeper found it held up then.
+    std::atomic<bool> was_held_up{false};
     alignas(kCacheLineBytes) Lane links;
     std::atomic<Instant> relieved_at{};
 
     alignas(kCacheLineBytes) DatedLock serving;
     alignas(kCacheLineBytes) std::atomic<Instant> last_turn{};
-    /// The mean length of the turn that is under way at a random moment.
-    std::atomic<Duration> mean_turn{};
     std::atomic<Instant> pulsed_at{};
     std::atomic<Duration> idle_since_send{};
     std::atomic<Instant> looked_at{};
@@ -80,7 +79,7 @@ class KeptLanes {
   Kept& at(std::size_t lane) { return lanes_[lane - kFirstKeptLane]; }
   const Kept& at(std::size_t lane) const { return lanes_[lane - kFirstKeptLane]; }
   static Polled serve_in_turn(Kept& lane, Instant now, Pace pace);
-  void pulse(LaneIndex own, LaneIndex shared, Instant now, bool is_busy);
+  void pulse(LaneIndex own, Instant now, bool is_busy);
   static Polled try_serve(Kept& lane, Instant now, Pace pace);
 
   std::atomic<std::uint64_t> used_{0};

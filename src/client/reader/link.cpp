@@ -15,23 +15,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeToDoze = 1ms;
-constexpr Duration kSecondLook = 3us;
-constexpr Duration kLongestLookGap = 30us;
-constexpr int kBusyPercentToGather = 30;
 constexpr int kBusyPercentForTasksToGather = 60;
 // With more in a request, an idle thread's reads would wait and save few packets.
 constexpr float kReadsWorthGathering = 1.5F;
-constexpr Duration kGatherPerPercent = 1us;
 constexpr Duration kLongestGap = 200us;
-constexpr std::size_t kFullRequestReads = 64;
-constexpr std::size_t kAimedReplyBytes = std::size_t{48} << 10;
 // While small ordinary reads are frequent, a scan slows down: their threads have to unseal its
 // replies.
 constexpr Duration kBulkGapWhenShared = 250us;
 constexpr Duration kSharedTime = 2ms;
 
 constexpr Duration kFirstRoundTrip = 1ms;
-constexpr Duration kPatienceSlack = 80us;  // More than a timer tick takes from a virtual machine.
 constexpr Duration kPatiencePerLoad = 4us;
 
 // Below this, a server's queue is too short to be worth steering around.
@@ -48,7 +41,7 @@ Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& own
 
 // The lanes share a channel, so their request IDs are kept apart.
 Link::Link(Link& common, LaneIndex lane)
-    : Link(common.server_, common.socket_->open_sibling(), common.owner_, common.sink_) {
+    : Link(common.server_, common.open_sibling(), common.owner_, common.sink_) {
   lane_ = lane;
   if (is_kept(lane)) scans_link_ = &common;
   next_serial_ += std::uint64_t{lane} << 56;
@@ -62,12 +55,8 @@ Link::Link(protocol::ServerId server, std::unique_ptr<transport::DatagramClient>
       socket_(std::move(socket)),
       max_bytes_in_flight_(socket_->receive_capacity_bytes()),
       round_trip_(kFirstRoundTrip) {
-  urgent_.mean_item_bytes = 1024;
+  urgent_.mean_item_bytes = kFirstItemBytes;
   bulk_.mean_item_bytes = kAimedReplyBytes / 4;
-}
-
-std::size_t Link::Queue::most_in_a_request() const {
-  return std::clamp<std::size_t>(kAimedReplyBytes / mean_item_bytes, 1, protocol::kMaxReadItems);
 }
 
 // Whichever lock a stopped thread holds, there is another way in.
@@ -105,13 +94,8 @@ bool Link::is_held_up(Instant now) const {
   return held_up;
 }
 
-// A packet costs the server as much as the client, so reads that gather at all gather for longer at
-// a busy server.
 Instant Link::gathered_at(Duration gather_time) const {
-  if (gather_time == Duration::zero()) return last_sent();
-  const int excess = busy_percent_.load(std::memory_order_relaxed) - kBusyPercentToGather;
-  return last_sent() +
-         std::max(gather_time, std::min(excess * kGatherPerPercent, Pace::kLongestGather));
+  return last_sent() + gather_time_at(busy_percent_.load(std::memory_order_relaxed), gather_time);
 }
 
 bool Link::is_due_to_send(Instant now, Duration gather_time) const {
@@ -154,9 +138,7 @@ Polled Link::poll(Instant now, Pace pace) {
     } else if (const Instant at = timers_at_.load(std::memory_order_relaxed); now >= at) {
       run_timers(now);
     } else if (pace.is_busy) {
-      const Duration gap = is_suspect()
-                               ? kLongestLookGap
-                               : std::clamp(round_trip() / 8, kSecondLook, kLongestLookGap);
+      const Duration gap = is_suspect() ? kLongestLookGap : look_gap(round_trip());
       reply_likely_at_.store(std::min(now + gap, at), std::memory_order_relaxed);
     }
   }
@@ -235,7 +217,7 @@ std::string_view Link::take_request(Instant now, RequestBuffer& buffer) {
   const auto slot = static_cast<std::size_t>(std::countr_one(used_slots_));
   if (slot == requests_.size()) requests_.emplace_back();
   Request& request = requests_[slot];
-  const std::size_t most = std::min(queue->size(), queue->most_in_a_request());
+  const std::size_t most = std::min(queue->size(), most_in_a_request(queue->mean_item_bytes));
   const std::span<Read*> reads(&queue->reads[queue->head], most);
   for (const Read* read : reads) prefetch_for_read(read);
   protocol::ReadRequestBuilder builder(buffer);
@@ -302,17 +284,16 @@ void Link::publish_state() {
   Instant timers_at = std::min(is_suspect() ? report_at_ : Instant::max(), trial_.next_turn_at());
   Instant receive_at = is_suspect() && !bad_path ? Instant::min() : timers_at;
   Instant likely_at = timers_at;
-  // It is under the mean, or late polls would lengthen the trips that they measure.
-  const Duration likely_trip = std::min(round_trip() * 7 / 8, fastest_trip_ + 15us);
+  const Duration likely = likely_trip(round_trip(), fastest_trip_);
   for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
     const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
-    likely_at = std::min(likely_at, request.sent + likely_trip);
-    receive_at =
-        std::min(receive_at, request.sent + std::min<Duration>(fastest_trip_ * 3 / 4, 40us));
+    likely_at = std::min(likely_at, request.sent + likely);
+    receive_at = std::min(receive_at, request.sent + earliest_trip(fastest_trip_));
     timers_at = std::min(timers_at, request.deadline);
   }
   const Instant open_at = urgent_may_go_at();
-  const bool is_full = urgent_.size() >= std::min(kFullRequestReads, urgent_.most_in_a_request());
+  const bool is_full =
+      urgent_.size() >= std::min(kFullRequestReads, most_in_a_request(urgent_.mean_item_bytes));
   const Instant send_at = std::min(is_full ? open_at : Instant::max(),
                                    bulk_.size() != 0 ? bulk_may_go_at() : Instant::max());
   const std::size_t queued = urgent_.size() + bulk_.size();
@@ -335,9 +316,7 @@ void Link::publish_state() {
 }
 
 // A server that says it has a queue is expected to be late. Hedging then would only add load.
-Duration Link::patience() const {
-  return 2 * round_trip() + kPatienceSlack + kPatiencePerLoad * load_;
-}
+Duration Link::patience() const { return patience_for(round_trip()) + kPatiencePerLoad * load_; }
 
 // A heap whose misses share packets would only send more of them by spreading its reads. So it
 // moves for a queue, and not for a server that is merely busy.

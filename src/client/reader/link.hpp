@@ -23,6 +23,7 @@
 #include "client/reader/pace.hpp"
 #include "client/reader/path_trial.hpp"
 #include "client/reader/read.hpp"
+#include "client/reader/requests.hpp"
 #include "client/reader/steering.hpp"
 #include "protocol/datagram_read.hpp"
 #include "transport/datagram_client.hpp"
@@ -42,6 +43,8 @@ class LinkOwner {
   virtual Instant all_silent_since(const Read& read, const Link& link) const = 0;
   /// No wait for a reply, or before a repeat, is longer.
   virtual Duration longest_wait() const = 0;
+  /// The shortest that any shared link has.
+  virtual Duration round_trip() const = 0;
 };
 
 struct LinkStats {
@@ -91,6 +94,10 @@ class Link {
   void expect_poll() const;
   /// Takes in replies, hedges late requests and sends.
   Polled poll(Instant now, Pace pace);
+  /// These two act on what this link's worker has said, and take over one reference to each read.
+  /// A null read's item is passed by.
+  void take_answers(protocol::ReadReplyParser& reply, std::span<Read*> reads, Instant now);
+  void on_no_answer(Read& read, protocol::ReadStatus status, std::size_t large_bytes);
   /// Frees the socket, and returns the references that the link held.
   Reads close();
 
@@ -117,8 +124,11 @@ class Link {
   std::optional<Condition> condition(Instant now);
   protocol::ServerId server() const { return server_; }
   LaneIndex lane() const { return lane_; }
-  /// Only while it is open.
+  /// These two only while it is open.
   int descriptor() const { return socket_->fd(); }
+  std::unique_ptr<transport::DatagramClient> open_sibling() const {
+    return socket_->open_sibling();
+  }
   Duration round_trip() const { return round_trip_.load(std::memory_order_relaxed); }
   /// Adds what a lone read touches.
   void list_state(PrefetchList& list, Instant now);
@@ -128,7 +138,6 @@ class Link {
   static constexpr std::size_t kSlots = 32;
   static constexpr std::uint32_t kAllSlots = ~std::uint32_t{0};
 
-  static constexpr Duration kQueueMemory = std::chrono::milliseconds(20);
   static constexpr Duration kForcedHedgeTime = std::chrono::milliseconds(2);
 
   template <class T>
@@ -151,7 +160,6 @@ class Link {
   /// Ordinary reads and scans queue apart, and never share a request.
   struct Queue {
     std::size_t size() const { return reads.size() - head; }
-    std::size_t most_in_a_request() const;
 
     std::vector<Read*> reads;
     std::size_t head = 0;
@@ -178,7 +186,6 @@ class Link {
   std::span<Read*> settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
                                   Instant now, std::span<Read*> room);
   void note_forgotten_reply(Instant now);
-  void on_no_answer(Read& read, protocol::ReadStatus status, std::size_t large_bytes);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
   Instant hedge_time(const Request& request, Instant now);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "client/reader/link.hpp"
-#include "protocol/checksum.hpp"
 
 namespace farheap::client {
 namespace {
@@ -17,12 +16,6 @@ constexpr Duration kLongestRoundTrip = 200ms;
 /// The first answers of a long reply need not wait for the last to be installed.
 constexpr std::size_t kAnswersAtOnce = 12;
 
-bool is_sound_answer(const protocol::ReadItem& item, const Read& read) {
-  return item.status == ReadStatus::kFound
-             ? protocol::object_checksum(read.hash, item.value) == item.checksum
-             : item.status == ReadStatus::kAbsent;
-}
-
 }  // namespace
 
 void Link::on_reply(std::string_view reply, Instant now) {
@@ -32,12 +25,17 @@ void Link::on_reply(std::string_view reply, Instant now) {
   const std::span reads = settle_request(parser, reply.size(), now, room);
   if (reads.empty()) return;
   for (const Read* read : reads) sink_.expect(*read);
+  take_answers(parser, reads, now);
+}
+
+void Link::take_answers(protocol::ReadReplyParser& reply, std::span<Read*> reads, Instant now) {
   std::array<Answer, kAnswersAtOnce> answers;
   std::size_t count = 0;
   bool intact = true;
   for (Read*& read : reads) {
     protocol::ReadItem item;
-    intact = intact && parser.next(item);
+    intact = intact && reply.next(item);
+    if (read == nullptr) continue;
     if (!intact) item = {.status = ReadStatus::kNotServed};
     if (!is_sound_answer(item, *read)) [[unlikely]] {
       on_no_answer(*std::exchange(read, nullptr), item.status, item.large_bytes);
@@ -50,13 +48,12 @@ void Link::on_reply(std::string_view reply, Instant now) {
     }
   }
   if (count != 0) sink_.answered({answers.data(), count}, now);
-  if (intact) store_if_changed(busy_percent_, parser.busy_percent());
+  if (intact) store_if_changed(busy_percent_, reply.busy_percent());
   for (Read* read : reads) {
     if (read != nullptr) read->release();
   }
 }
 
-// Takes over one reference to the read.
 void Link::on_no_answer(Read& read, ReadStatus status, std::size_t large_bytes) {
   if (status == ReadStatus::kDeferred) {
     if (!enqueue(read)) owner_.reroute(read, this);

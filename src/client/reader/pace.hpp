@@ -20,6 +20,12 @@ struct Pace {
   bool takes_turns = false;
 };
 
+// Reads stop gathering once their thread has been idle for about as long as an exchange takes.
+inline constexpr Duration kExchangeTime = std::chrono::microseconds(4);
+inline constexpr Duration kLongestIdleTurn = std::chrono::microseconds(2);
+// It is not zero, so that reads still gather at a busy server.
+inline constexpr Duration kLeastGather = Duration(1);
+
 struct Polled {
   void add(const Polled& other) {
     replied = replied || other.replied;

@@ -16,12 +16,12 @@ namespace {
 
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
 constexpr int kMaxRetries = 4;
-constexpr Duration kUsualRoundTrip = std::chrono::microseconds(100);
 
 constexpr Duration kSeldom = std::chrono::microseconds(200);
 constexpr Duration kListLifetime = std::chrono::milliseconds(250);
 
 constexpr std::size_t kMostPrivateLinks = 128;
+constexpr std::size_t kMostDirectLinks = 96;
 constexpr Duration kLeastLongestWait = std::chrono::milliseconds(10);
 constexpr Duration kLongestWait = std::chrono::milliseconds(500);
 // For a thread that takes no turns, in the lanes of those that do.
@@ -73,7 +73,8 @@ void Reader::set_routes(const ReadRoutes& routes) {
       const ShardRoute route = shard < routes.shards.size() ? routes.shards[shard] : ShardRoute{};
       std::array<Copy*, 2> copies{};
       for (std::size_t i = 0; i < route.count; ++i) copies[i] = current[route.servers[i]];
-      Pair& pair = pair_for(copies);
+      const bool either = may_ask_either(route);
+      Pair& pair = pairs_.try_emplace({copies, either}, copies, either).first->second;
       const Pair* before = shards_[shard].exchange(&pair);
       // The coordinator has swapped copies that were sharing the load, which they go on doing.
       if (before != nullptr && before != &pair && before->steering[kCommonLane].share() > 0 &&
@@ -98,6 +99,12 @@ void Reader::set_routes(const ReadRoutes& routes) {
         --private_links_;
         may_open_private_links_ = true;
       }
+      for (std::vector<DirectLink*>& unused : copy->direct_links) {
+        for (DirectLink* link : std::exchange(unused, {})) {
+          link->close();
+          --open_direct_links_;
+        }
+      }
     }
   }
   for (Link* link : dropped) {
@@ -105,15 +112,6 @@ void Reader::set_routes(const ReadRoutes& routes) {
   }
   if (dropped.empty()) return;
   for (Lane& lane : lanes_) lane.send_now(Clock::now());
-}
-
-Reader::Pair& Reader::pair_for(std::array<Copy*, 2> copies) {
-  return pairs_.try_emplace(copies, copies).first->second;
-}
-
-Reader::Pair& Reader::pair_of(std::uint64_t hash) const {
-  const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
-  return *shards_[shard].load(std::memory_order_acquire);
 }
 
 void Reader::expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const {
@@ -250,11 +248,11 @@ Link* Reader::link_in_use(const Copy& copy, LaneIndex lane, Instant now) {
 }
 
 // The copy that this lane should ask comes first.
-std::array<Reader::Copy*, 2> Reader::in_order(Pair& pair, LaneIndex lane, Instant now) {
-  auto [first, second] = pair.copies;
-  if (second == nullptr) return pair.copies;
+std::array<Copy*, 2> Reader::in_order(Pair& pair, LaneIndex lane, Instant now) {
   const LaneIndex steered_as = is_kept(lane) ? kCommonLane : lane;
-  if (steered_as % 2 != 0) std::swap(first, second);
+  const bool is_odd = steered_as % 2 != 0;
+  const auto [first, second] = pair.in_order(is_odd);
+  if (pair.other_choice == 0) return {first, second};
   Steering& steering = pair.steering[steered_as];
   const Link* preferred = link_in_use(*first, lane, now);
   if (steering.share() == 0 && (preferred == nullptr || !preferred->may_call_for_steering())) {
@@ -264,9 +262,8 @@ std::array<Reader::Copy*, 2> Reader::in_order(Pair& pair, LaneIndex lane, Instan
     steering.revise(now, condition_of(link_in_use(*first, lane, now), now),
                     condition_of(link_in_use(*second, lane, now), now));
   }
-  if (random_fraction_at(now, steering_salt_ * (steered_as + 1)) < steering.share())
-    std::swap(first, second);
-  return {first, second};
+  const bool swaps = random_fraction_at(now, steering_salt_ * (steered_as + 1)) < steering.share();
+  return pair.in_order(is_odd != swaps);
 }
 
 // A copy with no recent news is taken to be as good as any, so that it gets tried.
@@ -344,6 +341,35 @@ Link* Reader::open_private_link(Copy& copy, LaneIndex lane) {
   return copy.private_links[lane] = links_.back().get();
 }
 
+DirectLink* Reader::try_lend(Copy& copy, std::uint32_t worker, bool will_use_much) {
+  Link* const common = open_link(copy, worker);
+  const std::lock_guard lock(mutex_);
+  if (common == nullptr || copy.dropped) return nullptr;
+  if (std::vector<DirectLink*>& unused = copy.direct_links[worker]; !unused.empty()) {
+    DirectLink* const link = unused.back();
+    unused.pop_back();
+    return link;
+  }
+  if (open_direct_links_ >= kMostDirectLinks / (will_use_much ? 1 : 2)) return nullptr;
+  std::unique_ptr<DirectLink> link;
+  try {
+    LinkOwner& owner = *this;
+    link = std::make_unique<DirectLink>(*common, owner, direct_links_.size());
+  } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch): the common link serves instead.
+  }
+  if (!link || !can_spare(link->descriptor())) return nullptr;
+  ++open_direct_links_;
+  copy.direct_links[worker].reserve(direct_links_.size() + 1);
+  return direct_links_.emplace_back(std::move(link)).get();
+}
+
+void Reader::take_back(DirectLink& link, Copy& copy, std::uint32_t worker) {
+  const std::lock_guard lock(mutex_);
+  if (!copy.dropped) return copy.direct_links[worker].push_back(&link);
+  link.close();
+  --open_direct_links_;
+}
+
 bool Reader::has_spilled(LaneIndex lane, Instant now) {
   const Instant at = spilled_at_[lane].load(std::memory_order_relaxed);
   if (at == Instant::max()) spilled_at_[lane].store(now, std::memory_order_relaxed);
@@ -357,14 +383,13 @@ void Reader::send_ready(Instant now, Pace pace, LaneIndex lane) {
   if (has_spilled(lane, now)) lanes_[kCommonLane].send_now(now);
 }
 
-Polled Reader::exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now,
-                        Pace pace) {
+Polled Reader::exchange(std::uint32_t thread_number, Instant now, Pace pace) {
   const LaneIndex own = kept_lane_of(thread_number);
-  Polled polled = kept_.serve_own(own, kept_lane_of(partner), now, pace);
+  Polled polled = kept_.serve_own(own, now, pace);
   if (polled.replied || polled.sent) now = std::max(now, Clock::now());
   const bool looks = kept_.is_due_to_look(own, now, pace);
   if (looks && kept_.look_round(own, now, pace)) polled.replied = true;
-  if (looks || has_spilled(own, now) || has_spilled(kept_lane_of(partner), now)) {
+  if (looks || has_spilled(own, now)) {
     polled.add(lanes_[kCommonLane].poll(now, pace));
   }
   return polled;
@@ -417,6 +442,7 @@ LinkStats Reader::stats() const {
   const std::lock_guard lock(mutex_);
   LinkStats total;
   for (const auto& link : links_) link->add_stats(total);
+  for (const auto& link : direct_links_) link->add_stats(total);
   return total;
 }
 

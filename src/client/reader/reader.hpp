@@ -8,9 +8,12 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "client/read_routes.hpp"
+#include "client/reader/copies.hpp"
+#include "client/reader/direct_link.hpp"
 #include "client/reader/kept_lanes.hpp"
 #include "client/reader/lane.hpp"
 #include "client/reader/lane_choice.hpp"
@@ -46,16 +49,11 @@ class Reader final : private LinkOwner {
   bool note_miss(std::uint64_t hash, Instant now);
   /// Reads that gather are left to the next poll.
   void send_ready(Instant now, Pace pace = {}, LaneIndex lane = kCommonLane);
-  /// A stage of a thread's turn: serves its own lane and its partner's, and now and then any that
-  /// is deserted. It may be its own partner.
-  Polled exchange(std::uint32_t thread_number, std::uint32_t partner, Instant now, Pace pace);
+  /// A stage of a thread's turn: serves its own lane, and now and then any that is deserted.
+  Polled exchange(std::uint32_t thread_number, Instant now, Pace pace);
   /// For such a thread, before it sleeps: until its next turn, others serve its lane.
   void leave_lane(std::uint32_t thread_number, Instant now) {
     kept_.leave(kept_lane_of(thread_number), now);
-  }
-  /// For a thread whose every turn has an `exchange`.
-  Duration gather_time_in_turns(std::uint32_t thread_number) const {
-    return kept_.gather_time(kept_lane_of(thread_number));
   }
   /// Moves one lane's reads along, unless its keeper is doing so.
   Polled poll_lane(LaneIndex lane, Instant now, Pace pace);
@@ -69,38 +67,21 @@ class Reader final : private LinkOwner {
   bool seldom_misses() const { return seldom_misses_.load(std::memory_order_relaxed); }
   bool has_work() const;
 
-  Duration round_trip() const;
+  /// For `DirectReader`: a link for one thread's use alone, or null if no socket can be spared.
+  /// Half of the sockets are kept for those who say that they will use theirs much.
+  DirectLink* try_lend(Copy& copy, std::uint32_t worker, bool will_use_much);
+  /// It must have no reads.
+  void take_back(DirectLink& link, Copy& copy, std::uint32_t worker);
+  Pair& pair_of(std::uint64_t hash) const {
+    const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
+    return *shards_[shard].load(std::memory_order_acquire);
+  }
+  void reroute(Read& read, const Link* avoid) override;
+
+  Duration round_trip() const override;
   LinkStats stats() const;
 
  private:
-  /// One connection's channels. Threads may still hold one that the routes have dropped, so it is
-  /// kept, without its sockets, for the life of the reader.
-  struct Copy {
-    explicit Copy(const ReadServer& from) : server(from), links(from.channels.size()) {}
-    /// The lane's link to the first worker, if it has one yet.
-    Link* first_link(LaneIndex lane) const {
-      return (lane == kCommonLane ? links.front() : private_links[lane])
-          .load(std::memory_order_acquire);
-    }
-
-    ReadServer server;
-    std::vector<std::atomic<Link*>> links;  // Each is made when it is first needed.
-    /// By lane. They lead to the first worker.
-    std::array<std::atomic<Link*>, kLanes> private_links{};
-    bool dropped = false;
-  };
-  /// The copies of some shards, the preferred first. Either may be null. It is kept as they are.
-  struct Pair {
-    explicit Pair(std::array<Copy*, 2> both) : copies(both) {}
-
-    const std::array<Copy*, 2> copies;
-    std::atomic<Instant> listed_at{};
-    /// Kept lanes share the common lane's.
-    std::array<Steering, kFirstKeptLane> steering;
-    PrefetchList state;
-  };
-
-  void reroute(Read& read, const Link* avoid) override;
   Instant all_silent_since(const Read& read, const Link& link) const override;
   Duration longest_wait() const override { return longest_wait_; }
   Link* usual_link(const Read& read) const;
@@ -109,8 +90,6 @@ class Reader final : private LinkOwner {
   static Link* link_in_use(const Copy& copy, LaneIndex lane, Instant now);
   Lane& links_of(LaneIndex lane) { return is_kept(lane) ? kept_.links_of(lane) : lanes_[lane]; }
   void prefetch_state(Pair& pair, Instant now);
-  Pair& pair_for(std::array<Copy*, 2> copies);
-  Pair& pair_of(std::uint64_t hash) const;
   std::array<Copy*, 2> in_order(Pair& pair, LaneIndex lane, Instant now);
   Condition condition_of(Link* link, Instant now) const;
   Link* other_worker(Copy& copy, const Link* avoid);
@@ -135,9 +114,12 @@ class Reader final : private LinkOwner {
 
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<Copy>> copies_;
-  std::map<std::array<Copy*, 2>, Pair> pairs_;
+  std::map<std::pair<std::array<Copy*, 2>, bool>, Pair> pairs_;
   std::vector<std::unique_ptr<Link>> links_;
+  std::vector<std::unique_ptr<DirectLink>> direct_links_;
+  /// These two count the open ones.
   std::size_t private_links_ = 0;
+  std::size_t open_direct_links_ = 0;
 };
 
 }  // namespace farheap::client

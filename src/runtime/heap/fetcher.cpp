@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <new>
 #include <utility>
@@ -55,12 +54,9 @@ client::Pace Fetcher::pace_at(Instant now) const {
   return pace;
 }
 
-std::uint32_t Fetcher::sender_for(PartitionIndex partition) const {
-  return Roster::last_view().usual_keepers[heap_.deal().sender_for(partition)];
-}
-
 client::LaneIndex Fetcher::kept_lane_for(std::uint64_t hash, std::uint32_t thread_number) const {
-  return reader_.choose_kept_lane(thread_number, sender_for(heap_.deal().of_hash(hash)));
+  const PartitionIndex sender = heap_.deal().sender_for(heap_.deal().of_hash(hash));
+  return reader_.choose_kept_lane(thread_number, Roster::last_view().usual_keepers[sender]);
 }
 
 void Fetcher::expect_start(std::uint64_t hash) const {
@@ -110,20 +106,13 @@ void Fetcher::prefetch(CoreSpace& space, std::span<const Wanted> objects, Access
   if (!pace.takes_turns || access == Access::kOnce) heap_.help(now, Helper::kBusy);
 }
 
-// An idle thread does not leave a read to another.
 void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
-                            std::span<Watch> watches) {
-  const auto lane_for = [&](std::uint64_t hash) {
-    const bool is_idle_guest =
-        turn.is_idle && (Roster::last_view().kept & only_bit(heap_.deal().of_hash(hash))) == 0;
-    return is_idle_guest ? client::kept_lane_of(turn.thread_number)
-                         : kept_lane_for(hash, turn.thread_number);
-  };
+                            client::LaneIndex lane, std::span<Watch> watches) {
   for (std::size_t first = 0; first < objects.size(); first += kStartsAtOnce) {
     const std::span some = objects.subspan(first, std::min(objects.size() - first, kStartsAtOnce));
     std::array<Start, kStartsAtOnce> starts;  // NOLINT(*-member-init)
-    for (std::size_t i = 0; i < some.size(); ++i) starts[i].lane = lane_for(some[i].hash);
-    reader_.expect(some.front().hash, turn.thread_number, lane_for(some.front().hash));
+    for (std::size_t i = 0; i < some.size(); ++i) starts[i].lane = lane;
+    reader_.expect(some.front().hash, turn.thread_number, lane);
     start_all(space, some, std::span(starts).first(some.size()), Access::kNormal, turn.now);
     for (std::size_t i = 0; i < some.size(); ++i) {
       const Fetch* fetch = starts[i].fetch;
@@ -134,20 +123,15 @@ void Fetcher::start_in_turn(CoreSpace& space, std::span<const Wanted> objects, c
   engine_.background().keep_awake(heap_);  // This may be the thread's last turn.
 }
 
-// Only the first of a keeper's partitions can share another keeper's lane.
-bool Fetcher::exchange(const Turn& turn) {
+// The fetches that it has joined may be in any lane.
+bool Fetcher::exchange(const Turn& turn, client::LaneIndex lane, Duration gather_time) {
   retry_kept(turn.now);
-  const PartitionSet kept = Roster::last_view().kept;
-  const std::uint32_t partner =
-      kept != 0 ? sender_for(static_cast<PartitionIndex>(std::countr_zero(kept)))
-                : turn.thread_number;
-  return reader_
-      .exchange(turn.thread_number, partner, turn.now,
-                {reader_.gather_time_in_turns(turn.thread_number), !turn.is_idle})
-      .replied;
+  const client::Pace pace{gather_time, !turn.is_idle};
+  return client::is_kept(lane) ? reader_.exchange(turn.thread_number, turn.now, pace).replied
+                               : reader_.poll_lane(client::kFirstKeptLane, turn.now, pace).replied;
 }
 
-// The round of a busy thread with tasks is a turn. It is so short that a lane needs no partner.
+// The round of a busy thread with tasks is a turn.
 client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::Pace pace) {
   retry_kept(now);
   if (!client::is_kept(lane) || !pace.takes_turns || engine_.background().is_this_thread()) {
@@ -155,7 +139,7 @@ client::Polled Fetcher::poll_lane(client::LaneIndex lane, Instant now, client::P
   }
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const Roster::View& view = engine_.roster().attend(thread, now);
-  client::Polled polled = reader_.exchange(thread, thread, now, pace);
+  client::Polled polled = reader_.exchange(thread, now, pace);
   if (polled.replied || polled.sent) now = Clock::now();
   polled.again_at = std::min(polled.again_at, now + kLongestTurnOfTasks);
   do_upkeep(heap_, {now, thread, view.kept | view.stood_in_for, !pace.is_busy && !polled.replied});
@@ -192,7 +176,7 @@ void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, 
   const auto fetch_of = [this](std::uint64_t slot) {
     return Index::is_fetch(slot) ? &engine_.fetches().at(Index::fetch_of(slot)) : nullptr;
   };
-  const bool joins = Index::is_fetch(content) && fetch_of(content)->tray == nullptr;
+  const bool joins = Index::is_fetch(content) && fetch_of(content)->is_for_anyone();
   if (!joins) {
     const client::Pace pace = pace_at(now);
     const bool started = start_and_send(space, std::array{Wanted{key, hash}}, access, now, pace);
@@ -237,7 +221,7 @@ void Fetcher::wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant
   const auto has_ended = [&] {
     return !is_being_read(content) || !store_.index.contains(hash, content);
   };
-  pause_point("tray.awaited");
+  pause_point("reading.awaited");
   for (Patience patience(std::max(heap_.timeout(), kLeastPatienceForGuard), Clock::now());
        !wait({.ready = has_ended, .deadline = std::min(patience.next_look(), latest)});) {
     const Instant now = Clock::now();
@@ -279,8 +263,7 @@ void Fetcher::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant 
   const Fetch& fetch = engine_.fetches().at(Index::fetch_of(content));
   const std::uint32_t generation = fetch.end.generation();
   const client::LaneIndex lane = fetch.lane.load(std::memory_order_relaxed);
-  if (fetch.tray_state != TrayState::kEmpty || !store_.index.contains(hash, content) ||
-      restart(lane, now)) {
+  if (!fetch.is_for_anyone() || !store_.index.contains(hash, content) || restart(lane, now)) {
     return;
   }
   const std::span upcoming = Scheduler::pins().lookahead().from(engine_.fetches().id(), hash);
@@ -346,6 +329,27 @@ Fetcher::Outcome Fetcher::start(CoreSpace& space, const Wanted& object, Access a
   return only.outcome;
 }
 
+void Fetcher::prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, client::LaneIndex lane,
+                      Instant now) {
+  fetch.claimed.store(false, std::memory_order_relaxed);
+  fetch.retries.store(0, std::memory_order_relaxed);
+  fetch.restarts.store(0, std::memory_order_relaxed);
+  fetch.lane.store(lane, std::memory_order_relaxed);
+  fetch.hold.store(Hold::kShared, std::memory_order_relaxed);
+  fetch.container = space.id();
+  fetch.hash = object.hash;
+  fetch.started = now;
+  assign_key(fetch.key, object.key);
+  fetch.space = &space;
+  fetch.most_bytes = static_cast<std::uint32_t>(std::min(object.most_bytes, kMaxObjectBytes));
+  fetch.luck = Admission::luck_of(object.hash);
+}
+
+bool Fetcher::is_ruled_out(const Fetch& fetch) {
+  return store_.evicted.rules_out(store_.record_of(fetch.space->index()), fetch.hash) &&
+         !heap_.outbox().has_failed();
+}
+
 // A locked instruction waits for every earlier store, so each step is taken for all of them.
 void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::span<Start> starts,
                         Access access, Instant now) {
@@ -354,8 +358,8 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
   bool is_any_free = true;
   for (std::size_t i = 0; i < objects.size(); ++i) {
     starts[i].outcome = Outcome::kNoFetchFree;
-    starts[i].fetch = objects[i].passing;
-    if (starts[i].fetch != nullptr || !is_any_free) continue;
+    starts[i].fetch = nullptr;
+    if (!is_any_free) continue;
     // Guesses can pile up in a shard that does not answer, since nobody waits for them.
     starts[i].fetch =
         engine_.fetches().try_take(thread, objects[i].is_guess() ? nullptr : &reserve_);
@@ -364,22 +368,9 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
   for (std::size_t i = 0; i < objects.size(); ++i) {
     Fetch* const fetch = starts[i].fetch;
     if (fetch == nullptr) continue;
-    fetch->claimed.store(false, std::memory_order_relaxed);
-    fetch->retries.store(0, std::memory_order_relaxed);
-    fetch->restarts.store(0, std::memory_order_relaxed);
-    fetch->lane.store(starts[i].lane, std::memory_order_relaxed);
-    fetch->tray_state.store(TrayState::kEmpty, std::memory_order_relaxed);
-    fetch->is_joined.store(false, std::memory_order_relaxed);
+    prepare(*fetch, space, objects[i], starts[i].lane, now);
     fetch->inbox = static_cast<std::uint8_t>(thread);
     fetch->bulk = access == Access::kOnce;
-    fetch->container = space.id();
-    fetch->hash = objects[i].hash;
-    fetch->started = now;
-    assign_key(fetch->key, objects[i].key);
-    fetch->space = &space;
-    fetch->most_bytes =
-        static_cast<std::uint32_t>(std::min(objects[i].most_bytes, kMaxObjectBytes));
-    fetch->luck = Admission::luck_of(objects[i].hash);
   }
 
   std::int64_t claimed = 0;
@@ -389,8 +380,7 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     claim_slot(space, start, now);
     if (start.outcome == Outcome::kPresent || start.fetch == nullptr) continue;
     ++claimed;
-    if (store_.evicted.rules_out(store_.record_of(space.index()), start.fetch->hash) &&
-        !heap_.outbox().has_failed()) {
+    if (is_ruled_out(*start.fetch)) {
       start.outcome = Outcome::kAbsent;
     } else {
       start.outcome == Outcome::kStarted ? void(++missed) : void(++restarted_);
@@ -439,17 +429,16 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     Fetch* earlier =
         Index::is_fetch(*slot) ? &engine_.fetches().at(Index::fetch_of(*slot)) : nullptr;
     if (earlier != nullptr) {
-      const std::uint32_t generation = earlier->end.generation();  // Its tray is filled first.
-      const TrayState tray = earlier->tray_state;
-      if (tray == TrayState::kFull || (tray == TrayState::kEmpty && is_held_up(*earlier, now))) {
-        if (tray == TrayState::kEmpty) start.outcome = Outcome::kRestarted;
-        fetch.restarts.store(earlier->restarts + 1, std::memory_order_relaxed);
-        fetch.is_joined.store(true, std::memory_order_relaxed);
+      const bool is_displaced = earlier->try_change_own_to(Hold::kLost);
+      if (is_displaced || (earlier->is_for_anyone() && is_held_up(*earlier, now))) {
+        if (!is_displaced) {
+          start.outcome = Outcome::kRestarted;
+          fetch.restarts.store(earlier->restarts + 1, std::memory_order_relaxed);
+        }
         slot->store(content);
         return earlier->end.announce();
       }
-      earlier->is_joined.store(true, std::memory_order_relaxed);
-      start.generation = generation;
+      start.generation = earlier->end.generation();
     }
     fetch.release();
     start.fetch = earlier;
@@ -470,8 +459,11 @@ bool Fetcher::insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint6
       Index::Locked home(store_.index, hash);
       if (!space.admits(entry)) return false;
       if (Index::Slot* slot = find(home, space, entry.key())) {
-        if (!Index::is_fetch(*slot) || is_being_read(*slot)) return false;
-        engine_.fetches().at(Index::fetch_of(slot->exchange(content))).end.announce();
+        if (!Index::is_fetch(*slot)) return false;
+        Fetch& fetch = engine_.fetches().at(Index::fetch_of(*slot));
+        if (!fetch.try_change_own_to(Hold::kLost) && fetch.is_being_read()) return false;
+        slot->store(content);
+        fetch.end.announce();
         return true;
       }
       if (home.insert(content)) return true;

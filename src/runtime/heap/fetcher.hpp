@@ -33,8 +33,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     std::uint64_t hash;
     /// Only a guess has a limit.
     std::size_t most_bytes = SIZE_MAX;
-    /// One of `PassingReads`, or null.
-    Fetch* passing = nullptr;
     /// It is admitted as the first object is, since half of a record spares no round trip.
     bool is_neighbour = false;
     /// The heap's last owner had it resident, so it skips probation. It goes for the whole call.
@@ -48,13 +46,13 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Skips what it cannot start at once.
   void prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access);
   /// For a thread that takes turns: starts each object's fetch, or joins the one under way. They
-  /// leave with one of this thread's next exchanges. An object's watch changes when it is worth
+  /// leave with one of its next exchanges on `lane`. An object's watch changes when it is worth
   /// looking for it again, and is empty if that is so now or no fetch is free.
   void start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
-                     std::span<Watch> watches);
+                     client::LaneIndex lane, std::span<Watch> watches);
   /// A stage of a turn: takes in this thread's replies, and sends its reads if those have
   /// gathered for long enough. True if a reply came.
-  bool exchange(const Turn& turn);
+  bool exchange(const Turn& turn, client::LaneIndex lane, Duration gather_time);
   /// Returns when it is worth looking for the object again, or throws why it cannot be had.
   /// `patience` starts empty, and lasts for one access.
   void await(CoreSpace& space, std::string_view key, std::uint64_t hash, Access access,
@@ -62,10 +60,10 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Waits a little for what the caller's last prefetch started, and loads it into this core's
   /// cache.
   void await_prefetched();
-  /// Returns once the object is not being read from a tray.
+  /// Returns once the object is not being read on its reply.
   void await_reader(const CoreSpace& space, std::string_view key, std::uint64_t hash);
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already or is
-  /// being read from a tray, or if the space does not admit it. If it throws, it has discarded the
+  /// being read on its reply, or if the space does not admit it. If it throws, it has discarded the
   /// entry.
   bool insert_over_fetch(const CoreSpace& space, Entry& entry, std::uint64_t hash);
   /// Where an object should go that is becoming resident without a fetch.
@@ -90,6 +88,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   bool is_drained() const { return kept_bytes_ == 0 && stream_reads_ == 0; }
 
  private:
+  friend class OwnFetches;
+
   struct Failure {
     std::uint64_t serial;
     std::uint64_t hash;
@@ -111,7 +111,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   };
   struct Arrival {
     Fetch* fetch;
-    /// Null for one that goes to its fetch's tray.
     Entry* entry;
     bool exists;
     std::string_view value;
@@ -141,7 +140,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     return {reader_.poll(now, pace)};
   }
   client::Polled poll_lane(client::LaneIndex lane, Instant now, client::Pace pace);
-  std::uint32_t sender_for(PartitionIndex partition) const;
   client::LaneIndex kept_lane_for(std::uint64_t hash, std::uint32_t thread_number) const;
   client::Pace pace_at(Instant now) const;
   /// Stops at the first that finds no fetch free, and then returns false.
@@ -153,11 +151,15 @@ class Fetcher final : private client::ReadSink, private ReplySource {
                  Access access, Instant now);
   Outcome start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
                 Instant now);
+  static void prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, client::LaneIndex lane,
+                      Instant now);
+  /// For a fetch that has its slot: whether the pool surely has no such object.
+  bool is_ruled_out(const Fetch& fetch);
   void claim_slot(CoreSpace& space, Start& start, Instant now);
   /// What the key's slot holds, or zero.
   std::uint64_t content_for(const CoreSpace& space, std::string_view key, std::uint64_t hash);
   bool is_being_read(std::uint64_t content) const;
-  /// Returns once that slot's value is not being read from its tray.
+  /// Returns once that slot's value is not being read on its reply.
   void wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest);
   void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   bool is_held_up(const Fetch& fetch, Instant now);
@@ -170,7 +172,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
   void choose_queue(Fetch& fetch, std::size_t value_bytes);
-  static bool fits_tray(const Fetch& fetch, const client::Answer& answer);
+  void make_resident(std::span<const client::Answer> answers, Instant now);
   void deliver(std::span<const Arrival> arrivals, Instant now);
   /// False if its fetch no longer stands there.
   bool try_put_in_index(const Arrival& arrival, Counters& counters);

@@ -1,6 +1,4 @@
-// What becomes of the answers to fetches: each is made an entry, or left in its fetch's tray.
-#include <absl/container/inlined_vector.h>
-
+// What becomes of the answers to fetches: each is made an entry.
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -28,52 +26,47 @@ void Fetcher::choose_queue(Fetch& fetch, std::size_t value_bytes) {
                                  Entry::bytes_for(fetch.key.size(), value_bytes), fetch.luck);
 }
 
-bool Fetcher::fits_tray(const Fetch& fetch, const client::Answer& answer) {
-  return fetch.tray != nullptr && fetch.queue == Queue::kProbation && answer.exists &&
-         answer.value.size() <= Fetch::kTrayBytes &&
-         !fetch.is_joined.load(std::memory_order_relaxed);
-}
-
 Allocation Fetcher::allocation_for(const Fetch& fetch, std::size_t value_bytes) {
   return {fetch.queue, Urgency::kReadMiss, fetch.space->index(), fetch.key, value_bytes};
 }
 
 void Fetcher::expect(const client::Read& read) {
   const auto& fetch = static_cast<const Fetch&>(read);  // NOLINT(*-downcast)
-  const std::array<const void*, 2> lines = {&store_.index.home_of(read.hash), &fetch};
   prefetch_for_write(&fetch.end);
-  prefetch_for_write(lines[engine_.fetches().may_have_tray(fetch) ? 1 : 0]);
+  store_.index.prefetch_change(read.hash);
 }
 
 void Fetcher::answered(std::span<const client::Answer> answers, Instant now) {
-  absl::InlinedVector<Arrival, 32> arrivals(answers.size());
-  // Those that become entries come first.
-  std::size_t entries = 0;
-  std::size_t first_for_tray = answers.size();
+  for (const client::Answer& answer : answers)
+    choose_queue(as_fetch(*answer.read), answer.value.size());
+  make_resident(answers, now);
+}
+
+void Fetcher::make_resident(std::span<const client::Answer> answers, Instant now) {
+  constexpr std::size_t kMostArrivals = 16;
+  for (; answers.size() > kMostArrivals; answers = answers.subspan(kMostArrivals))
+    make_resident(answers.first(kMostArrivals), now);
+  std::array<Arrival, kMostArrivals> room;  // NOLINT(*-member-init)
+  std::size_t count = 0;
   for (const client::Answer& answer : answers) {
     Fetch& fetch = as_fetch(*answer.read);
     pause_point("fetch.answered");
     if (!answer.exists && heap_.hooks().loss_if_absent(*fetch.space, fetch.key)) [[unlikely]] {
       needs_stream(fetch, 0);  // That way gives the error.
-      arrivals[entries++] = {};
-      continue;
+    } else {
+      room.at(count++) = {&fetch, nullptr, answer.exists, answer.value};
     }
-    choose_queue(fetch, answer.value.size());
-    arrivals[fits_tray(fetch, answer) ? --first_for_tray : entries++] = {
-        &fetch, nullptr, answer.exists, answer.value};
   }
-  for (const Arrival& each : std::span(arrivals).subspan(entries))
-    prefetch_bytes(each.fetch->tray, each.value.size(), true);
-  const std::span staying = std::span(arrivals).first(entries);
-  if (entries > 1) {
+  const std::span arrivals = std::span(room).first(count);
+  if (arrivals.size() > 1) {
     Log::Appender probation = engine_.append_to(Queue::kProbation);
-    for (auto& [fetch, entry, exists, value] : staying) {
-      if (fetch != nullptr && fetch->queue == Queue::kProbation)
+    for (auto& [fetch, entry, exists, value] : arrivals) {
+      if (fetch->queue == Queue::kProbation)
         entry = probation.try_allocate(fetch->space->index(), fetch->key, value.size());
     }
   }
-  for (auto& [fetch, entry, exists, value] : staying) {
-    if (entry != nullptr || fetch == nullptr) continue;
+  for (auto& [fetch, entry, exists, value] : arrivals) {
+    if (entry != nullptr) continue;
     store_.index.prefetch_change(fetch->hash);
     entry = engine_.try_allocate(allocation_for(*fetch, value.size()));
     if (entry == nullptr) keep_until_room(*std::exchange(fetch, nullptr), exists, value, now);
@@ -92,7 +85,7 @@ void Fetcher::install(Fetch& fetch, Entry& entry, bool exists, std::string_view 
 void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
   for (const auto& [fetch, entry, exists, value] : arrivals) {
     heap_.hooks().see(fetch->container, fetch->key, value);
-    value.copy(entry != nullptr ? entry->value_data() : fetch->tray, value.size());
+    value.copy(entry->value_data(), value.size());
   }
   const PinTable& pins = Scheduler::pins();
   for (auto next = arrivals.begin(); next != arrivals.end();) {
@@ -105,16 +98,12 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
     for (const Arrival& each : std::span(next, end)) waited += now - each.fetch->started;
     add_unshared(counters.miss_ns, waited.count());
     for (; next != end; ++next) {
-      if (next->entry == nullptr || !try_put_in_index(*next, counters)) ++not_indexed;
+      if (!try_put_in_index(*next, counters)) ++not_indexed;
     }
     if (not_indexed != 0) counters.references -= not_indexed;
   }
   for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
   for (const auto& [fetch, entry, exists, value] : arrivals) {
-    if (entry == nullptr) {
-      fetch->tray_bytes = static_cast<std::uint16_t>(value.size());
-      fetch->tray_state.store(TrayState::kFull, std::memory_order_release);
-    }
     const std::size_t bytes = Entry::bytes_for(fetch->key.size(), value.size());
     fetch->end.announce(
         {entry, static_cast<std::uint32_t>(std::min<std::size_t>(bytes, Whereabouts::kMostBytes))});

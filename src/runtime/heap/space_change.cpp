@@ -157,7 +157,7 @@ void CoreSpace::leave_unread(WritePin& pin) noexcept {
   std::exchange(pin.table_, nullptr)->end_write(pin.slot_);
 }
 
-// Returns an empty pin if another thread made the object resident first, is reading it from a tray,
+// Returns an empty pin if another thread made the object resident first, is reading it on a reply,
 // or dropped the container.
 WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
                                  std::optional<std::string_view> value, Queue queue,

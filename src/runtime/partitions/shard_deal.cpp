@@ -38,6 +38,10 @@ void ShardDeal::follow(const client::ReadRoutes& routes) {
     for (std::size_t i = 1; i < count; i += 2) paired |= only_bit(first + i);
   }
   paired_.store(paired, std::memory_order_relaxed);
+  auto servers = std::make_shared<const ServerDeal>(routes);
+  const std::lock_guard lock(servers_lock_);
+  servers_.swap(servers);
+  ++revision_;
 }
 
 }  // namespace farheap::runtime

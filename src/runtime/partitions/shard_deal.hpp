@@ -5,10 +5,14 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <mutex>
 #include <vector>
 
+#include "base/spin_lock.hpp"
 #include "client/read_routes.hpp"
 #include "protocol/object.hpp"
+#include "runtime/partitions/server_deal.hpp"
 #include "runtime/partitions/turn.hpp"
 
 namespace farheap::runtime {
@@ -20,6 +24,14 @@ class ShardDeal {
   /// For one thread at a time. The first call comes before any other.
   void follow(const client::ReadRoutes& routes);
 
+  /// It changes after each `follow`.
+  std::uint64_t revision() const { return revision_.load(std::memory_order_acquire); }
+  std::shared_ptr<const ServerDeal> servers() const {
+    const std::lock_guard lock(servers_lock_);
+    return servers_;
+  }
+  std::size_t partitions() const { return partitions_; }
+  std::size_t shards() const { return by_shard_.size(); }
   PartitionIndex of_shard(protocol::ShardIndex shard) const {
     return by_shard_[shard].load(std::memory_order_relaxed);
   }
@@ -37,6 +49,9 @@ class ShardDeal {
   std::vector<std::atomic<PartitionIndex>> by_shard_;
   /// Those that share the one before.
   std::atomic<PartitionSet> paired_{0};
+  std::atomic<std::uint64_t> revision_{0};
+  alignas(kCacheLineBytes) mutable SpinLock servers_lock_;
+  std::shared_ptr<const ServerDeal> servers_;
 };
 
 }  // namespace farheap::runtime

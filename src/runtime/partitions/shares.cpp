@@ -1,7 +1,9 @@
 #include "runtime/partitions/shares.hpp"
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <chrono>
-#include <numeric>
 
 namespace farheap::runtime {
 
@@ -13,16 +15,55 @@ Shares::Weight Shares::next_weight(Weight weight, Duration delay, Duration mean_
   return excess < Duration::zero() && weight < kFullWeight ? weight + 1 : weight;
 }
 
+void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights) {
+  constexpr std::size_t kLeastPlaces = 32;
+  constexpr std::size_t kPlacesPerKeeper = 64;
+  const std::uint64_t revision = deal.revision();
+  if (revision == revision_ && std::ranges::equal(weights, weights_)) return;
+  const std::size_t keepers = weights.size();
+  if (revision != revision_ || keepers != weights_.size()) {
+    servers_ = deal.servers();
+    used_servers_ = servers_->servers_for(keepers);
+    const std::size_t rows = used_servers_ != 0 ? servers_->pairs().size() : deal.partitions();
+    places_ = std::bit_floor(std::max(kLeastPlaces, kPlacesPerKeeper * keepers / rows));
+    by_place_.resize(rows * places_);
+    first_places_.resize(deal.shards());
+    for (protocol::ShardIndex shard = 0; shard < first_places_.size(); ++shard) {
+      const std::size_t row = used_servers_ != 0 ? servers_->pair_of(shard) : deal.of_shard(shard);
+      first_places_[shard] = static_cast<std::uint32_t>(row * places_);
+    }
+  }
+  weights_.assign(weights.begin(), weights.end());
+  revision_ = revision;
+
+  std::array<std::uint8_t, kMostPartitions> room{};
+  const auto keepers_of = [&](std::array<std::size_t, 2> ranks) {
+    std::size_t count = 0;
+    for (std::size_t keeper = 0, rank = 0; keeper < keepers; ++keeper) {
+      if (ranks[0] == ServerDeal::kNoRank || ranks[0] == rank || ranks[1] == rank)
+        room[count++] = static_cast<std::uint8_t>(keeper);
+      if (++rank == used_servers_) rank = 0;
+    }
+    return std::span(room).first(count);
+  };
+  if (used_servers_ == 0) return cut(by_place_, keepers_of({ServerDeal::kNoRank}));
+  for (std::span places = by_place_; const ServerDeal::Pair& pair : servers_->pairs()) {
+    cut(places.first(places_), keepers_of(pair.ranks));
+    places = places.subspan(places_);
+  }
+}
+
 // A place goes to the share that its middle is in.
-void Shares::cut(std::size_t partitions, std::span<const Weight> weights) {
-  const std::size_t places = partitions * kPlaces;
-  const std::size_t total = std::accumulate(weights.begin(), weights.end(), std::size_t{0});
+void Shares::cut(std::span<std::uint8_t> places, std::span<const std::uint8_t> shares) const {
+  std::size_t total = 0;
+  for (const std::uint8_t share : shares) total += weights_[share];
   std::size_t place = 0;
   std::size_t so_far = 0;
-  for (std::size_t share = 0; share < weights.size(); ++share) {
-    for (so_far += weights[share]; ((2 * place) + 1) * total < 2 * so_far * places; ++place) {
-      by_place_[place] = static_cast<std::uint8_t>(share);
-    }
+  for (const std::uint8_t share : shares) {
+    so_far += weights_[share];
+    const std::size_t end = ((2 * so_far * places.size()) + total - 1) / (2 * total);
+    std::ranges::fill(places.subspan(place, end - place), share);
+    place = end;
   }
 }
 

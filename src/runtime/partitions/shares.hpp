@@ -1,16 +1,19 @@
-// Cuts the row of partitions into one share of the keys for each keeper.
+// Cuts a heap's keys into one share for each keeper.
 //
-// Dealt whole, eight partitions would give one of seven keepers twice the visits of the others.
-// Nor are equal shares equal work, since a few keys are far busier than the rest. So each keeper
-// has a weight, which falls while its turns are longer than the others'.
+// If each keeper has a server, a shard's keys are divided among those whose servers have a copy.
+// Otherwise the row of partitions is cut, so that each has few servers. Equal shares are not equal
+// work, since a few keys are far busier than the rest. So each keeper has a weight, which falls
+// while its turns are longer than the others'.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
+#include <vector>
 
 #include "base/clock.hpp"
+#include "runtime/partitions/shard_deal.hpp"
 #include "runtime/partitions/turn.hpp"
 
 namespace farheap::runtime {
@@ -24,17 +27,26 @@ class Shares {
   /// One step for a keeper whose turns keep visits waiting for `delay`.
   static Weight next_weight(Weight weight, Duration delay, Duration mean_delay);
 
-  /// There must be at least one weight.
-  void cut(std::size_t partitions, std::span<const Weight> weights);
-  std::size_t of_key(std::size_t partition, std::uint64_t hash) const {
-    return by_place_[(partition * kPlaces) + (hash % kPlaces)];
+  /// There must be at least one weight. It is quick if nothing has changed.
+  void follow(const ShardDeal& deal, std::span<const Weight> weights);
+  std::size_t of_key(std::uint64_t hash) const {
+    const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(first_places_.size()));
+    return by_place_[first_places_[shard] + (hash & (places_ - 1))];
   }
 
  private:
-  /// In each partition.
-  static constexpr std::size_t kPlaces = 32;
+  /// Gives the places to these shares by their weights.
+  void cut(std::span<std::uint8_t> places, std::span<const std::uint8_t> shares) const;
 
-  std::array<std::uint8_t, kMostPartitions * kPlaces> by_place_{};
+  /// By shard. Shards with the same partition, or the same servers, have the same places.
+  std::vector<std::uint32_t> first_places_;
+  /// How many each has, which is a power of two.
+  std::size_t places_ = 0;
+  std::vector<std::uint8_t> by_place_;
+  std::vector<Weight> weights_;
+  std::uint64_t revision_ = 0;
+  std::shared_ptr<const ServerDeal> servers_;
+  std::size_t used_servers_ = 0;
 };
 
 }  // namespace farheap::runtime

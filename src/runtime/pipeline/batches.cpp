@@ -126,7 +126,7 @@ Turn Batches::attend() {
   const Instant now = Clock::now();
   Roster& roster = heap_.engine().roster();
   const Roster::View& view = roster.attend(thread_number_, now);
-  dispatcher_.follow(view, roster.partitions(), now);
+  dispatcher_.follow(view, now);
   return {now, thread_number_, view.kept | view.stood_in_for, was_idle_};
 }
 
@@ -160,8 +160,7 @@ bool Batches::take_turn() {
     turn = attend();
   }
 
-  const bool replied = heap_.fetcher().exchange(turn);
-  errands_.collect_arrivals();
+  const bool replied = errands_.exchange(turn);
   if (errands_.serve(turn) || replied) {
     worked = true;
     was_idle_ = false;

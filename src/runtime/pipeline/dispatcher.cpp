@@ -55,10 +55,10 @@ Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
       own_(membership.index()),
       settled_(settled) {}
 
-void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instant now) {
+void Dispatcher::follow(const Roster::View& view, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
-  if (std::exchange(view_revision_, view.revision) != view.revision)
-    shares_.cut(partitions, std::span(view.weights).first(view.shares));
+  view_revision_ = view.revision;
+  shares_.follow(deal_, std::span(view.weights).first(view.shares));
   follow_at_ = now + kRoutingPeriod;
   for_each_bit(deaf_, [this](std::size_t member) {
     const VisitRing& ring = circle_.ring(own_, static_cast<MemberIndex>(member));
@@ -79,7 +79,7 @@ void Dispatcher::follow(const Roster::View& view, std::size_t partitions, Instan
 [[gnu::flatten]] void Dispatcher::queue(std::span<VisitRequest> requests) {
   for (VisitRequest& request : requests) {
     const std::uint64_t hash = KeyLines::hash_of(space_, request);
-    const MemberIndex to = keeper_of_[shares_.of_key(deal_.of_hash(hash), hash)];
+    const MemberIndex to = keeper_of_[shares_.of_key(hash)];
     queues_[to].push_back(&request);
     queued_for_ |= only_bit(to);
   }

@@ -35,7 +35,7 @@ class Dispatcher {
   Dispatcher(const CoreSpace& space, const ShardDeal& deal, const Circle::Membership& membership,
              Settled& settled);
 
-  void follow(const Roster::View& view, std::size_t partitions, Instant now);
+  void follow(const Roster::View& view, Instant now);
   bool has_room() const { return queues_[own_].size() < kMostQueued; }
   /// They leave with the next `send`.
   void queue(std::span<detail::VisitRequest> requests);

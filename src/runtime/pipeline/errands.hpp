@@ -35,8 +35,8 @@ class Errands {
 
   /// Takes in what these members have sent, and starts to load its buckets.
   void collect(std::uint64_t senders);
-  /// Takes up those whose fetches have ended.
-  void collect_arrivals() { parked_.collect_arrivals(ready_); }
+  /// Sends reads, and takes up the visits whose fetches have ended. True if a reply came.
+  bool exchange(const Turn& turn) { return parked_.exchange(turn, ready_); }
   /// Runs all that it can, and starts the fetches of the rest. True if it did either.
   bool serve(const Turn& turn);
   /// Starts to load what the next `collect` will read.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <chrono>
 #include <span>
 #include <utility>
 
@@ -12,91 +13,114 @@ namespace farheap::runtime {
 namespace {
 
 constexpr std::uint8_t kMostFetchesOfAVisit = 4;
+constexpr Duration kReliefTime = std::chrono::seconds(1);
 
 }  // namespace
 
 ParkedVisits::ParkedVisits(CoreSpace& space)
     : space_(space), index_(space.heap().engine().store().index) {}
 
-ParkedVisits::~ParkedVisits() {
-  for (const std::vector<Parked>* list : {&parked_, &at_trays_}) {
-    for (const Parked& each : *list) {
-      if (each.passing != nullptr) passing_.give_back(*each.passing);
-    }
-  }
-}
-
 bool ParkedVisits::try_park(Errand& errand) {
   if (space_.heap().is_inherited()) return true;  // An earlier visitor has forked.
   if (errand.fetches++ == kMostFetchesOfAVisit) [[unlikely]]
     return false;
-  Fetch* const passing = errand.fetches == 1 && !errand.writes ? passing_.try_take() : nullptr;
-  parked_.push_back({errand, passing});
-  wanted_.push_back({.key = errand.key(), .hash = errand.hash, .passing = passing});
+  unstarted_.push_back(errand);
   return true;
 }
 
 void ParkedVisits::start_fetches(const Turn& turn) {
-  if (wanted_.empty()) return;
-  watches_.resize(parked_.size());
+  if (unstarted_.empty()) return;
   const absl::Cleanup let_go = [this] {
-    for (const Parked& each : std::span(parked_).last(wanted_.size())) {
-      if (each.errand.has_long_key()) each.errand.let_go();
+    for (const Errand& errand : unstarted_) {
+      if (errand.has_long_key()) errand.let_go();
     }
+    unstarted_.clear();
+    for_fetcher_.clear();
     wanted_.clear();
   };
-  space_.heap().fetcher().start_in_turn(space_, wanted_, turn,
+  watching_.reserve(watching_.size() + unstarted_.size());
+  watches_.reserve(watching_.capacity());
+  if (Roster::last_view().shares != 1) {
+    relieved_until_ = {};
+  } else if (own_.reader().needs_relief(turn.now)) {
+    relieved_until_ = turn.now + kReliefTime;
+  }
+  own_.begin_starts();
+  for (const Errand& errand : unstarted_) {
+    const auto [place, watch] = errand.fetches == 1 && !is_relieved(turn)
+                                    ? own_.try_start(errand.key(), errand.hash,
+                                                     !errand.writes && errand.has_turn(), turn.now)
+                                    : OwnFetches::Started{};
+    if (place != OwnFetches::kNowhere) [[likely]] {
+      if (place >= by_place_.size()) by_place_.resize(own_.places());
+      by_place_[place] = errand;
+    } else if (watch.word != nullptr) {
+      watching_.push_back(errand);
+      watches_.push_back(watch);
+    } else {
+      for_fetcher_.push_back(&errand);
+      wanted_.push_back({errand.key(), errand.hash});
+    }
+  }
+  own_.end_starts();
+  if (wanted_.empty()) [[likely]]
+    return;
+  for (const Errand* errand : for_fetcher_) watching_.push_back(*errand);
+  watches_.resize(watching_.size());
+  space_.heap().fetcher().start_in_turn(space_, wanted_, turn, lane_for(turn),
                                         std::span(watches_).last(wanted_.size()));
 }
 
-void ParkedVisits::collect_arrivals(std::vector<Errand>& ready) {
-  // Those that were taken back would pile up during an outage. Trays are few in any case.
+bool ParkedVisits::exchange(const Turn& turn, std::vector<Errand>& ready) {
+  bool replied = own_.exchange(turn);
+  own_.take_ended([&](OwnFetches::Place place) { ready.push_back(by_place_[place]); });
+  if (!watches_.empty() || is_relieved(turn)) {
+    replied |= space_.heap().fetcher().exchange(turn, lane_for(turn), own_.reader().gather_time());
+    collect_watched(ready);
+  }
+  return replied;
+}
+
+void ParkedVisits::collect_watched(std::vector<Errand>& ready) {
+  // Those that were taken back would pile up during an outage.
   const bool forgets = ++turns_ == 0;
-  const auto waits = [&](std::size_t place) {
-    const auto& [errand, passing] = parked_[place];
-    return watches_[place].is_unchanged() &&
-           (!forgets || passing != nullptr || errand.receipt->is_queued(errand.number));
-  };
   for (const Watch& watch : watches_) prefetch_for_read(watch.word);
   std::size_t kept = 0;
-  while (kept < watches_.size() && waits(kept)) ++kept;
-  for (std::size_t place = kept; place < watches_.size(); ++place) {
-    const Parked& parked = parked_[place];
-    if (waits(place)) {
+  for (std::size_t place = 0; place < watches_.size(); ++place) {
+    const Errand& errand = watching_[place];
+    if (watches_[place].is_unchanged() && (!forgets || errand.receipt->is_queued(errand.number))) {
       watches_[kept] = watches_[place];
-      parked_[kept++] = parked;
-    } else if (parked.passing != nullptr && PassingReads::try_load(*parked.passing)) {
-      index_.prefetch_change(parked.errand.hash);
-      at_trays_.push_back(parked);
+      watching_[kept++] = errand;
     } else {
-      index_.prefetch(parked.errand.hash);
-      ready.push_back(parked.errand);
-      if (parked.passing != nullptr) passing_.give_back(*parked.passing);
+      index_.prefetch(errand.hash);
+      ready.push_back(errand);
     }
   }
   watches_.resize(kept);
-  parked_.resize(kept);
+  watching_.resize(kept);
 }
 
 ParkedVisits::Reading* ParkedVisits::begin_reading(std::vector<Errand>& put_off) {
-  while (next_tray_ < at_trays_.size()) {
-    Parked& next = at_trays_[next_tray_++];
-    Fetch& fetch = *std::exchange(next.passing, nullptr);
-    const bool is_claimed = next.errand.has_turn() && next.errand.try_claim();
-    if (is_claimed && passing_.try_begin_reading(fetch)) {
-      being_read_ = &fetch;
-      reading_ = {next.errand, fetch.key, fetch.tray, fetch.tray_bytes};
+  while (has_readings()) {
+    const auto [place, value] = own_.at_hand().back();
+    const Errand& errand = by_place_[place];
+    const bool is_claimed = errand.try_claim();
+    if (is_claimed && own_.try_begin_reading()) [[likely]] {
+      is_reading_ = true;
+      reading_ = {errand, own_.key_at(place), value.data(), value.size()};
       return &reading_;
     }
-    passing_.give_back(fetch);
-    if (is_claimed) next.errand.let_go();
-    if (next.errand.receipt->is_queued(next.errand.number)) put_off.push_back(next.errand);
+    own_.give_up();
+    if (!is_claimed) continue;
+    errand.let_go();
+    put_off.push_back(errand);
   }
-  at_trays_.clear();
-  next_tray_ = 0;
   return nullptr;
 }
 
-void ParkedVisits::end_reading() { passing_.end_reading(*std::exchange(being_read_, nullptr)); }
+void ParkedVisits::end_reading() {
+  is_reading_ = false;
+  own_.end_reading();
+}
 
 }  // namespace farheap::runtime

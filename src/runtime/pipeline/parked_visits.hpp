@@ -1,4 +1,6 @@
 // The visits of one pipeline whose objects are being fetched.
+//
+// A visit's first fetch is the pipeline's own. Any later one is shared, and so cannot be displaced.
 #pragma once
 
 #include <cstdint>
@@ -6,7 +8,7 @@
 #include <vector>
 
 #include "runtime/heap/fetcher.hpp"
-#include "runtime/heap/passing_reads.hpp"
+#include "runtime/heap/own_fetches.hpp"
 #include "runtime/partitions/turn.hpp"
 #include "runtime/pipeline/errand.hpp"
 #include "runtime/tasks/watch.hpp"
@@ -26,45 +28,48 @@ class ParkedVisits {
   };
 
   explicit ParkedVisits(CoreSpace& space);
-  ParkedVisits(const ParkedVisits&) = delete;
-  ParkedVisits& operator=(const ParkedVisits&) = delete;
-  ~ParkedVisits();
 
   /// One with a long key must be claimed, and stays so until `start_fetches`. False if it has
   /// missed so often that it needs the ordinary call, which knows what to wait for or to throw.
   bool try_park(Errand& errand);
   void start_fetches(const Turn& turn);
-  /// Moves those to `ready` whose objects are worth looking for again.
-  void collect_arrivals(std::vector<Errand>& ready);
+  /// A stage of a turn: takes in replies, and sends reads. It moves those visits to `ready` whose
+  /// objects are worth looking for again. True if a reply came.
+  bool exchange(const Turn& turn, std::vector<Errand>& ready);
 
-  bool has_readings() const { return !at_trays_.empty(); }
+  bool has_readings() const { return !own_.at_hand().empty(); }
   void for_each_reading(auto each) const {
-    for (const Parked& parked : at_trays_) each(parked.errand);
+    for (const OwnFetches::AtHand& answer : own_.at_hand()) each(by_place_[answer.place]);
   }
   /// Null after the last. One that must look in the index after all goes to `put_off`.
   Reading* begin_reading(std::vector<Errand>& put_off);
   /// The one that has begun and not ended, if any.
-  Reading* reading() { return being_read_ != nullptr ? &reading_ : nullptr; }
+  Reading* reading() { return is_reading_ ? &reading_ : nullptr; }
   void end_reading();
 
  private:
-  struct Parked {
-    Errand errand;
-    Fetch* passing;
-  };
+  /// A lone keeper with many servers shares all its fetches, so that the background thread can
+  /// make their system calls.
+  bool is_relieved(const Turn& turn) const { return turn.now < relieved_until_; }
+  client::LaneIndex lane_for(const Turn& turn) const {
+    return is_relieved(turn) ? client::kept_lane_of(turn.thread_number) : client::kCommonLane;
+  }
+  void collect_watched(std::vector<Errand>& ready);
 
   CoreSpace& space_;
   const Index& index_;
-  PassingReads passing_{space_};
-  std::vector<Parked> parked_;
-  /// One of these two for each that is parked, in order.
+  OwnFetches own_{space_};
+  std::vector<Errand> unstarted_;
+  /// Those with fetches of their own.
+  std::vector<Errand> by_place_;
+  /// The rest, each with its watch.
+  std::vector<Errand> watching_;
   std::vector<Watch> watches_;
+  std::vector<const Errand*> for_fetcher_;
   std::vector<Fetcher::Wanted> wanted_;
-  /// Those whose values are in their trays.
-  std::vector<Parked> at_trays_;
-  std::size_t next_tray_ = 0;
+  Instant relieved_until_;
   Reading reading_{};
-  Fetch* being_read_ = nullptr;
+  bool is_reading_ = false;
   std::uint8_t turns_ = 0;
 };
 

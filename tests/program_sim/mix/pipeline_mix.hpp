@@ -65,7 +65,7 @@ class PipelineMix : public HashMapMix<std::string> {
     pipeline.wait();
     return outcome;
   }
-  /// For a moment, its read would run on its fetch's tray, as in a full cache with no reuse.
+  /// For a moment, its read would run on the reply, as in a full cache with no reuse.
   void let_pass(Key key) {
     runtime::CoreSpace& space = runtime::core_of(map().space());
     runtime::Store& store = space.heap().engine().store();
@@ -120,7 +120,7 @@ class PipelineMix : public HashMapMix<std::string> {
       action(value);
       require(may_still_hold(key, found), "a write ended before a visitor of the old value did");
     };
-    // A pipeline's first miss gets no tray, so that is for a key which the map never has.
+    // The first is for a key which the map never has.
     const std::array visits{Visit{new_tag(), &note}, Visit{key, &note, writes}};
     std::exception_ptr error;
     const VisitOutcome outcome = run(visits, error);

@@ -1,4 +1,5 @@
-// Visits to objects that are not worth keeping, which run on their fetches' trays.
+// A pipeline's own fetches, and its visits to objects that are not worth keeping, which run on the
+// reply.
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -56,30 +57,44 @@ class ColdReader {
     pipeline_.wait();
     return last_;
   }
-  /// Returns the key of a visit whose value has come to its tray, and has not yet been read.
-  std::uint64_t fill_tray() {
+  /// Starts a visit to a new remote object, and returns its key. The first turn sends its read.
+  std::uint64_t start_cold() {
+    const std::uint64_t key = keys_++;
+    map.put(key, {key});
+    map.ref(key).evict();
+    make_objects_pass();
+    start(key);
+    return key;
+  }
+  /// Returns the key of a visit whose own fetch is under way.
+  std::uint64_t start_own_fetch() {
     for (;; finish()) {
-      const std::uint64_t key = keys_++;
-      map.put(key, {key});
-      map.ref(key).evict();
-      make_objects_pass();
-      start(key);
+      const std::uint64_t key = start_cold();
       pipeline_.poll();
-      const runtime::Fetch* fetch = nullptr;
-      while ((fetch = fetch_of(key)) != nullptr && fetch->tray_state != runtime::TrayState::kFull)
-        std::this_thread::yield();
-      if (fetch != nullptr) return key;
+      if (const runtime::Fetch* fetch = fetch_of(key); fetch && !fetch->is_for_anyone()) return key;
     }
   }
-  /// Runs `action` in a visitor whose value is in a tray. A slow thread's visit becomes a task.
-  NumberReads::Visit visit_tray(const std::function<void(std::uint64_t key)>& action) {
+  /// Holds a visit's thread at `point` of its own fetch, while another runs `action`.
+  NumberReads::Visit visit_beside(const std::string& point,
+                                  const std::function<void(std::uint64_t key)>& action) {
+    for (bool has_run = false; !has_run;) {
+      const std::uint64_t key = start_cold();
+      const PauseAction pause(point, [&] {
+        if (!std::exchange(has_run, true)) on_new_thread([&] { action(key); });
+      });
+      finish_slowly();
+    }
+    return last_;
+  }
+  /// Runs `action` in a visitor whose value is on the reply. A slow one's read is shared.
+  NumberReads::Visit visit_reply(const std::function<void(std::uint64_t key)>& action) {
     for (bool has_run = false; !has_run; in_visitor_ = nullptr) {
-      const std::uint64_t key = fill_tray();
+      const std::uint64_t key = start_cold();
       in_visitor_ = [&] {
         has_run = fetch_of(key) != nullptr;
         if (has_run) action(key);
       };
-      finish();
+      finish_slowly();
     }
     return last_;
   }
@@ -95,6 +110,12 @@ class ColdReader {
   Sheets map;
 
  private:
+  /// A reply that is there when the thread comes back is never late.
+  void finish_slowly() {
+    pipeline_.poll();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    finish();
+  }
   void make_objects_pass() {
     do {
       for (int i = 0; i < 100; ++i, ++keys_) {
@@ -120,11 +141,11 @@ class ColdReader {
   std::uint64_t keys_ = 1;
 };
 
-class PassingReadTest : public SmallHeapTest {};
+class OwnFetchTest : public SmallHeapTest {};
 
-TEST_F(PassingReadTest, AnObjectIsKeptOnlyOnceItHasComeBack) {
+TEST_F(OwnFetchTest, AnObjectIsKeptOnlyOnceItHasComeBack) {
   ColdReader reader(heap());
-  const NumberReads::Visit first = reader.visit_tray([](std::uint64_t) {});
+  const NumberReads::Visit first = reader.visit_reply([](std::uint64_t) {});
   EXPECT_EQ(first.note, first.key);
   EXPECT_FALSE(reader.map.ref(first.key).is_local());
   const std::uint64_t misses = heap().stats().total.misses;
@@ -136,35 +157,62 @@ TEST_F(PassingReadTest, AnObjectIsKeptOnlyOnceItHasComeBack) {
   EXPECT_LT(heap().stats().total.misses - misses, 10U);
 }
 
-TEST_F(PassingReadTest, ATrayIsNotReadOnceANewerValueHasComeAndGone) {
+/// The parameter is where the fetch's thread stops.
+class StoppedOwnerTest : public OwnFetchTest, public ::testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Points, StoppedOwnerTest,
+                         ::testing::Values("direct.sending", "direct.answered",
+                                           "reading.beginning"));
+
+TEST_P(StoppedOwnerTest, AReplyIsNotUsedOnceANewerValueHasComeAndGone) {
   ColdReader reader(heap());
-  const std::uint64_t key = reader.fill_tray();
-  reader.map.put(key, {0});
-  reader.map.ref(key).evict();
-  EXPECT_EQ(reader.finish().note, 0U);
+  const NumberReads::Visit visit = reader.visit_beside(GetParam(), [&](std::uint64_t key) {
+    reader.map.put(key, {0});
+    reader.map.ref(key).evict();
+  });
+  EXPECT_EQ(visit.outcome, VisitOutcome::kVisited);
+  EXPECT_EQ(visit.note, 0U);
 }
 
-TEST_F(PassingReadTest, ATrayIsNotReadAfterAClear) {
+TEST_P(StoppedOwnerTest, AReplyIsNotUsedAfterAClear) {
   ColdReader reader(heap());
-  reader.fill_tray();
-  reader.map.clear();
-  EXPECT_EQ(reader.finish().outcome, VisitOutcome::kAbsent);
+  EXPECT_EQ(reader.visit_beside(GetParam(), [&](std::uint64_t) { reader.map.clear(); }).outcome,
+            VisitOutcome::kAbsent);
 }
 
-TEST_F(PassingReadTest, APipelineThatStopsPollingKeepsNobodyFromItsTraysObject) {
+TEST_P(StoppedOwnerTest, ItKeepsNobodyFromTheObject) {
   ColdReader reader(heap());
-  const std::uint64_t key = reader.fill_tray();
+  const NumberReads::Visit visit = reader.visit_beside(GetParam(), [&](std::uint64_t key) {
+    reader.map.update(key, [](Sheet& sheet) { ++sheet.number; });
+  });
+  EXPECT_EQ(visit.note, visit.key + 1);
+}
+
+TEST_P(StoppedOwnerTest, ItKeepsNoOtherPipelineFromTheObject) {
+  ColdReader reader(heap());
+  const NumberReads::Visit visit = reader.visit_beside(GetParam(), [&](std::uint64_t key) {
+    const std::function<void()> nothing;
+    NumberReads other(reader.map, {&nothing});
+    const NumberReads::Visit same{key};
+    other.start({&same, 1}, [&](auto visits, const auto&) { EXPECT_EQ(visits[0].note, key); });
+    other.wait();
+  });
+  EXPECT_EQ(visit.note, visit.key);
+}
+
+TEST_F(OwnFetchTest, APipelineThatStopsPollingKeepsNobodyFromItsObject) {
+  ColdReader reader(heap());
+  const std::uint64_t key = reader.start_own_fetch();
   reader.map.update(key, [](Sheet& sheet) { ++sheet.number; });
   EXPECT_EQ(reader.finish().note, key + 1);
 }
 
-TEST_F(PassingReadTest, WritersWaitForTheVisitor) {
+TEST_F(OwnFetchTest, WritersWaitForTheVisitor) {
   ColdReader reader(heap());
   for (const bool is_blind : {true, false}) {
-    PauseGate waiting("tray.awaited");
+    PauseGate waiting("reading.awaited");
     std::atomic<bool> has_written = false;
     std::jthread writer;
-    const NumberReads::Visit visit = reader.visit_tray([&](std::uint64_t key) {
+    const NumberReads::Visit visit = reader.visit_reply([&](std::uint64_t key) {
       writer = std::jthread([&, key] {
         is_blind ? reader.map.put(key, {0})
                  : void(reader.map.update(key, [](Sheet& sheet) { sheet.number = 0; }));
@@ -180,27 +228,27 @@ TEST_F(PassingReadTest, WritersWaitForTheVisitor) {
   }
 }
 
-TEST_F(PassingReadTest, AVisitorThatThrowsLeavesItsObjectFree) {
+TEST_F(OwnFetchTest, AVisitorThatThrowsLeavesItsObjectFree) {
   ColdReader reader(heap());
   const NumberReads::Visit visit =
-      reader.visit_tray([](std::uint64_t) { throw std::runtime_error("no"); });
+      reader.visit_reply([](std::uint64_t) { throw std::runtime_error("no"); });
   EXPECT_EQ(visit.outcome, VisitOutcome::kFailed);
   EXPECT_EQ(reader.map.get(visit.key)->number, visit.key);
 }
 
-TEST_F(PassingReadTest, PutsThatWaitForTheVisitorHoldNoMemory) {
+TEST_F(OwnFetchTest, PutsThatWaitForTheVisitorHoldNoMemory) {
   constexpr unsigned kPuts = 256;
   const std::string large(2 * kSmallBudgetBytes / kPuts, 'x');
   ColdReader reader(heap());
   const ObjectSpace space = reader.map.space();
   std::atomic<unsigned> waiting_or_ended = 0;
-  const PauseAction count("tray.awaited", [&] { ++waiting_or_ended; });
+  const PauseAction count("reading.awaited", [&] { ++waiting_or_ended; });
   const auto put = [&](std::uint64_t key) {
     EXPECT_NO_THROW(space.put({reinterpret_cast<const char*>(&key), sizeof key}, large));
     ++waiting_or_ended;
   };
   std::jthread writer;
-  reader.visit_tray([&](std::uint64_t key) {
+  reader.visit_reply([&](std::uint64_t key) {
     writer = std::jthread([&, key] {
       TaskGroup tasks;
       for (unsigned i = 0; i < kPuts; ++i) {
@@ -214,9 +262,9 @@ TEST_F(PassingReadTest, PutsThatWaitForTheVisitorHoldNoMemory) {
   });
 }
 
-TEST_F(PassingReadTest, ATrayIsNotReadAfterTheHeapHasClosed) {
+TEST_F(OwnFetchTest, AReplyIsNotUsedAfterTheHeapHasClosed) {
   ColdReader reader(heap());
-  reader.fill_tray();
+  reader.start_own_fetch();
   close_heap();
   EXPECT_EQ(reader.finish().outcome, VisitOutcome::kFailed);
 }
@@ -243,7 +291,7 @@ struct CheckNumber {
 };
 
 /// The parameter is how many threads in a row visit each key.
-class ColdObjectTest : public PassingReadTest, public ::testing::WithParamInterface<unsigned> {};
+class ColdObjectTest : public OwnFetchTest, public ::testing::WithParamInterface<unsigned> {};
 INSTANTIATE_TEST_SUITE_P(Readers, ColdObjectTest, ::testing::Values(1, 3));
 
 TEST_P(ColdObjectTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
@@ -254,7 +302,7 @@ TEST_P(ColdObjectTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
   // These leave no ghosts, for which they would be kept when they came back.
   for (std::uint64_t i = 0; i < writes.size(); ++i)
     reader.map.put(kFirstKey + i, {}, Access::kOnce);
-  reader.visit_tray([](std::uint64_t) {});
+  reader.visit_reply([](std::uint64_t) {});
   heap().flush();
   for (std::uint64_t i = 0; i < writes.size(); ++i) reader.map.ref(kFirstKey + i).evict();
 
@@ -297,12 +345,12 @@ TEST_P(ColdObjectTest, ThreadsThatMeetAtColdObjectsSeeTheNewestValues) {
   });
 }
 
-void fork_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {
+void fork_on_reply(Progress& /*progress*/, std::uint64_t /*argument*/) {
   Heap heap = open_small_heap();
   pid_t child = -1;
   try {
     ColdReader reader(heap);
-    const NumberReads::Visit visit = reader.visit_tray([&](std::uint64_t) { child = fork(); });
+    const NumberReads::Visit visit = reader.visit_reply([&](std::uint64_t) { child = fork(); });
     int status = -1;
     if (child > 0) waitpid(child, &status, 0);
     std::_Exit(status == 0 && visit.note == visit.key ? 0 : 1);
@@ -310,26 +358,26 @@ void fork_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {
     std::_Exit(child == 0 ? 0 : 1);
   }
 }
-const VictimRole kForksAtTray("forks-at-tray", fork_at_tray);
+const VictimRole kForksOnReply("forks-on-reply", fork_on_reply);
 
-TEST_F(PassingReadTest, AVisitorThatForksGoesOnOnlyInTheParent) {
-  EXPECT_EQ(Victim(kForksAtTray, 0).wait(), 0);
+TEST_F(OwnFetchTest, AVisitorThatForksGoesOnOnlyInTheParent) {
+  EXPECT_EQ(Victim(kForksOnReply, 0).wait(), 0);
 }
 
-void exit_at_tray(Progress& /*progress*/, std::uint64_t /*argument*/) {
+void exit_on_reply(Progress& /*progress*/, std::uint64_t /*argument*/) {
   static Heap heap = open_small_heap();
   static ColdReader reader(heap);
   static std::uint64_t visited = 0;
-  reader.visit_tray([](std::uint64_t key) {
+  reader.visit_reply([](std::uint64_t key) {
     visited = key;
     if (std::atexit([] { reader.map.put(0, *reader.map.get(visited)); }) == 0)
       std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   });
 }
-const VictimRole kExitsAtTray("exits-at-tray", exit_at_tray);
+const VictimRole kExitsOnReply("exits-on-reply", exit_on_reply);
 
-TEST_F(PassingReadTest, AVisitorThatExitsLeavesItsObjectToExitHandlers) {
-  EXPECT_EQ(Victim(kExitsAtTray, 0).wait(), 0);
+TEST_F(OwnFetchTest, AVisitorThatExitsLeavesItsObjectToExitHandlers) {
+  EXPECT_EQ(Victim(kExitsOnReply, 0).wait(), 0);
   EXPECT_TRUE(heap().root<Sheets>("sheets").contains(0));
 }
 

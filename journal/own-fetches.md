@@ -1,0 +1,1 @@
+# A miss with no shared state

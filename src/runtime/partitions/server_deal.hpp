@@ -1,0 +1,52 @@
+// Which one server each keeper reads from, when that can be arranged.
+//
+// A keeper's misses then fill one request, on a socket that no other thread uses. Reads keep to the
+// servers of preferred copies, whose number is the heap's width, until there are more keepers than
+// those. Each further keeper would send requests of its own anyway, so it gets a server of second
+// copies, up to twice the width in all. It never changes, and every thread works it out alike.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "client/read_routes.hpp"
+
+namespace farheap::runtime {
+
+class ServerDeal {
+ public:
+  /// Some shards' servers that may be asked, as their ranks. A lone one comes twice.
+  struct Pair {
+    std::array<std::size_t, 2> ranks;
+    std::size_t shards = 0;
+  };
+  struct Seat {
+    /// Zero if the keeper has none.
+    protocol::ServerId server = 0;
+    /// How many earlier keepers have the same.
+    std::uint32_t turn = 0;
+  };
+  /// For shards that cannot be read now.
+  static constexpr std::size_t kNoRank = SIZE_MAX;
+
+  explicit ServerDeal(const client::ReadRoutes& routes);
+
+  /// Keeper `k` has the server whose rank is `k` modulo this. It is zero if one server each would
+  /// leave the keepers no way to even out their work.
+  std::size_t servers_for(std::size_t keepers) const;
+  Seat of_keeper(std::size_t keeper, std::size_t keepers) const;
+  std::span<const Pair> pairs() const { return pairs_; }
+  std::size_t pair_of(protocol::ShardIndex shard) const { return pair_by_shard_[shard]; }
+
+ private:
+  /// By rank. Those with preferred copies come first.
+  std::vector<protocol::ServerId> servers_;
+  std::size_t width_ = 0;
+  std::vector<Pair> pairs_;
+  std::vector<std::size_t> pair_by_shard_;
+};
+
+}  // namespace farheap::runtime
