@@ -1,55 +1,35 @@
 """A view as a source of Polars.
 
-Polars can describe a filter as pyarrow's, but that treats nulls and NaN differently. So the servers
-only narrow the rows by it, and Polars applies its own filter to those that come back.
+Polars describes a filter as pyarrow's, which treats nulls and NaN differently. So the servers only
+narrow the rows by it, and Polars applies its own filter to those that come back.
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
 from typing import Any
 
 import polars as pl
-import pyarrow as pa
-from polars.io.plugins import register_io_source
 
 from . import _core
 from ._pushdown import Scanner, narrowed
 
 
-@dataclass
-class _EmptyDataset:
-    """Notes the filter that Polars gives it."""
-
-    schema: pa.Schema
-    filter: Any = None
-
-    def to_batches(self, filter: Any = None, **_hints: Any) -> list[pa.RecordBatch]:
-        self.filter = filter
-        return []
-
-
 def scan(rows: _core.Rows) -> pl.LazyFrame:
-    no_rows = rows.no_rows()
-
-    def read(columns: list[str] | None, predicate: pl.Expr | None, limit: int | None,
-             _batch_rows: int | None) -> Iterator[pl.DataFrame]:
-        wanted, needed = rows, columns
-        if predicate is not None and columns is not None:
-            needed = list(dict.fromkeys(columns + predicate.meta.root_names()))
+    def frames(columns: list[str] | None, hint: Any, limit: int | None) -> Iterator[pl.DataFrame]:
         # A limit counts the rows before the filter.
-        if predicate is not None and limit is None:
-            dataset = _EmptyDataset(no_rows.schema)
-            pl.scan_pyarrow_dataset(dataset).filter(predicate).collect(engine="in-memory")
-            wanted = narrowed(rows, dataset.filter)
-        for batch in Scanner(wanted, needed, None).to_reader():
-            frame = pl.DataFrame(batch)
+        wanted = narrowed(rows, hint) if limit is None else rows
+        for batch in Scanner(wanted, columns, None).to_reader():
             if limit is not None:
-                frame = frame.head(limit)
-                limit -= frame.height
-            if predicate is not None:
-                frame = frame.filter(predicate)
-            yield frame if needed == columns or columns is None else frame.select(columns)
+                batch = batch.slice(0, limit)
+                limit -= batch.num_rows
+            if batch.num_rows > 0:
+                yield pl.DataFrame(batch)
             if limit == 0:
                 return
 
-    return register_io_source(read, schema=pl.DataFrame(no_rows).schema)
+    def read(columns: list[str] | None, hint: Any, limit: int | None,
+             _batch_rows: int | None = None) -> tuple[Iterator[pl.DataFrame], bool]:
+        is_filtered = False
+        return frames(columns, hint, limit), is_filtered
+
+    # `scan_pyarrow_dataset` makes this call too, but says that the rows are filtered.
+    return pl.LazyFrame._scan_python_function(rows.no_rows().schema, read, pyarrow=True)

@@ -46,7 +46,8 @@ class FilterTest(HeapCase):
         for name, values in constants.items():
             lists = [", ".join(values), f"{values[0]}, null",
                      *(f"select {name} from near where id in ({i}, {i + 1})" for i in range(7))]
-            tests = [f"{name} {sign} {value}" for value in values for sign in ("=", "<", ">=", "!=")]
+            tests = [f"{name} {sign} {value}" for value in values
+                     for sign in ("=", "<", ">=", "!=")]
             tests += [f"{name} {word} ({each})" for each in lists for word in ("in", "not in")]
             # The servers do not take so long a constant.
             tests += [f"{name} in ({each}) and text < '{'😀' * 5000}'" for each in lists]
@@ -76,7 +77,10 @@ class FilterTest(HeapCase):
 
     def test_polars_limits_and_counts(self) -> None:
         late = pl.col("id") > 2
-        for query in (lambda rows: rows.head(5).filter(late), lambda rows: rows.filter(late).head(2),
+        in_python = pl.col("truth").map_batches(operator.invert, pl.Boolean, is_elementwise=True)
+        for query in (lambda rows: rows.head(5).filter(late),
+                      lambda rows: rows.filter(late).head(2),
+                      lambda rows: rows.filter(late, in_python),
                       lambda rows: rows.slice(2, 3).select("text", "id"), lambda rows: rows.head(0),
                       lambda rows: rows.select(pl.len()), lambda rows: rows.filter(pl.lit(False)),
                       lambda rows: rows.filter(late).select(pl.len()),

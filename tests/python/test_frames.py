@@ -89,7 +89,8 @@ class RoundTripTest(HeapCase):
         for second in (first.select(["b", "a", "c"]), first.select(["a"]),
                        first.set_column(0, "a", pa.array([2.5])),
                        first.set_column(2, "c", pa.array([Decimal("2.25")]))):
-            for rows in ([first, second], pa.RecordBatchReader.from_batches(first.schema, [second])):
+            reader = pa.RecordBatchReader.from_batches(first.schema, [second])
+            for rows in ([first, second], reader):
                 with self.assertRaisesRegex(farheap.InvalidArgument, "a batch has the columns"):
                     frame.append(rows)
         frame.append([first, first.replace_schema_metadata({"file": "2"})])
