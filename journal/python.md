@@ -32,6 +32,10 @@ A second model compared some 900 filters with the same engines' answers for a pl
 
 Translating `is_in` with Polars' nulls would not do: with and without `nulls_equal`, it arrives as the same expression.
 
+A private call of Polars lets a pyarrow scan say that it has not filtered its rows, which needs no empty dataset. Polars ignores that once it has handed over a filter. It is in "Try telling Polars that a pyarrow scan has not filtered its rows", and "Gather batches for Polars' filters" removes it.
+
+Filtering each batch of 1,024 rows made six filtered sums of 4 million rows take 3.0 s, against 0.18 s before. With batches gathered up to 4 MiB they take 0.14 to 0.22 s, against 0.24 to 0.33 s, in three alternating runs on a busy machine.
+
 ## What goes in
 
 | Input | What was stored | Rule |

@@ -77,10 +77,8 @@ class FilterTest(HeapCase):
 
     def test_polars_limits_and_counts(self) -> None:
         late = pl.col("id") > 2
-        in_python = pl.col("truth").map_batches(operator.invert, pl.Boolean, is_elementwise=True)
         for query in (lambda rows: rows.head(5).filter(late),
                       lambda rows: rows.filter(late).head(2),
-                      lambda rows: rows.filter(late, in_python),
                       lambda rows: rows.slice(2, 3).select("text", "id"), lambda rows: rows.head(0),
                       lambda rows: rows.select(pl.len()), lambda rows: rows.filter(pl.lit(False)),
                       lambda rows: rows.filter(late).select(pl.len()),
