@@ -191,7 +191,7 @@ TEST_F(KeyOrderTest, ALocalKeyPassesRemoteOnesWhichKeepTheirOrder) {
 }
 
 TEST_F(KeyOrderTest, AVisitThatExpiresLetsNoneBehindItPass) {
-  const Tabs map = fill(1);
+  const Tabs map = fill(2);
   auto guard = anothers_read_guard(map, 0);
   Loop loop;
   Additions pipeline(loop, map);
@@ -201,6 +201,8 @@ TEST_F(KeyOrderTest, AVisitThatExpiresLetsNoneBehindItPass) {
   auto third = pipeline.visit(read);
   loop.poll();
   second.cancel();
+  // One of these takes its place on the ring.
+  result_of(loop, pipeline.visit(std::vector<Additions::Visit>(600, {.key = 1})));
   poll_a_while(loop);
   EXPECT_FALSE(third.is_done());
   guard.reset();

@@ -256,6 +256,22 @@ TEST_F(PipelineTest, AGuardDelaysOnlyTheVisitToItsKey) {
   EXPECT_EQ(balance(map, 0) + balance(map, 1), 2U);
 }
 
+TEST_F(PipelineTest, MoreOutcomesThanTheirQueueHoldsComeWithTheNextPolls) {
+  const Accounts map = fill(1);
+  Deposits pipeline(map);
+  auto guard = map.find(0);
+  Ended<Deposits> ended;
+  const auto began = std::chrono::steady_clock::now();
+  start(pipeline, std::vector<Deposits::Visit>(360, {.key = 0, .note = 1, .writes = true}), ended);
+  for (int polls = 0; polls < 8; ++polls) pipeline.poll();
+  guard.reset();
+  for (int polls = 0; polls < 3; ++polls) pipeline.poll();
+  // After that long they have become tasks, which take their own time.
+  EXPECT_TRUE(ended.has_come || std::chrono::steady_clock::now() - began >= 5ms);
+  pipeline.wait();
+  EXPECT_EQ(balance(map, 0), 360U);
+}
+
 TEST_F(PipelineTest, AVisitorThatBlocksOnAnotherThreadDelaysOnlyItsOwnBatch) {
   if (usable_cpu_count() < 2) GTEST_SKIP() << "one core has one partition";
   const Accounts map = fill(kFewKeys);

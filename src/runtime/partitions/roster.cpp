@@ -11,13 +11,13 @@ namespace farheap::runtime {
 namespace {
 
 // A look takes a cache line from every other thread.
-constexpr Duration kRosterLookPeriod = std::chrono::microseconds(16);
+constexpr Duration kRosterLookPeriod = std::chrono::microseconds(32);
 // A thread that has not looked for longer has been stopped, and a timer tick or the host stops all
 // of them at once. So the rest of that time does not count against the others.
-constexpr Duration kLongestWitnessedGap = 3 * kRosterLookPeriod;
+constexpr Duration kLongestWitnessedGap = kRosterLookPeriod * 3 / 2;
 // A steady thread stays so through a stall of nearly this length.
 constexpr Duration kMostSteadiness = std::chrono::milliseconds(10);
-constexpr int kLooksPerWeighing = 256;
+constexpr int kLooksPerWeighing = 128;
 constexpr std::size_t kLeastPartitionBytes = 16 * kMiB;
 
 // It counts round and round.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/bits.hpp"
 #include "base/uncancellable.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
@@ -147,13 +146,12 @@ bool Batches::take_turn() {
   if (!space_.is_open() || std::exchange(is_in_turn_, true)) return false;
   const absl::Cleanup end_turn = [this] { is_in_turn_ = false; };
   const Uncancellable uncancellable;
-  const std::uint64_t itself = only_bit(membership_.index());
 
+  errands_.expect_more();  // Those that have come since the last turn load while this sends.
   Turn turn = attend();
   turn_began_ = turn.now;
-  errands_.collect(~itself);
   dispatch();
-  errands_.collect(itself);
+  errands_.collect();
   bool worked = errands_.serve(turn);
   if (worked) {
     was_idle_ = false;

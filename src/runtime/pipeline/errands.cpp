@@ -44,8 +44,8 @@ Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
       calls_(calls),
       pins_(PinTable::make(thread)) {}
 
-void Errands::collect(std::uint64_t senders) {
-  for_each_bit(senders & circle_.senders_to(own_),
+void Errands::collect() {
+  for_each_bit(circle_.senders_to(own_),
                [this](std::size_t from) { collect_from(static_cast<MemberIndex>(from)); });
   if (!unhashed_.empty()) find_other_hashes();
 }

@@ -33,8 +33,8 @@ class Errands {
   Errands(const Errands&) = delete;
   Errands& operator=(const Errands&) = delete;
 
-  /// Takes in what these members have sent, and starts to load its buckets.
-  void collect(std::uint64_t senders);
+  /// Takes in what has been sent, and starts to load its buckets.
+  void collect();
   /// Sends reads, and takes up the visits whose fetches have ended. True if a reply came.
   bool exchange(const Turn& turn) { return parked_.exchange(turn, ready_); }
   /// Runs all that it can, and starts the fetches of the rest. True if it did either.
