@@ -108,7 +108,7 @@ void Errands::expect_more() const {
   outcomes_for_ |= only_bit(errand.from);
 }
 
-// What a full queue has no room for is left to the receipts.
+// What a full queue has no room for waits. For a sender that does not read, the receipts must do.
 void Errands::send_outcomes() {
   const auto queue_to = [this](std::size_t member) -> auto& {
     return circle_.ring(static_cast<MemberIndex>(member), own_).outcomes;
@@ -119,8 +119,8 @@ void Errands::send_outcomes() {
     auto& queue = queue_to(to);
     std::vector<Outcome>& outcomes = outcomes_[to];
     OutcomeLine* line = nullptr;
-    for (auto next = outcomes.begin();
-         next != outcomes.end() && (line = queue.next_free()) != nullptr;) {
+    auto next = outcomes.begin();
+    while (next != outcomes.end() && (line = queue.next_free()) != nullptr) {
       std::uint32_t count = 0;
       for (; count < OutcomeLine::kItems && next != outcomes.end(); ++count, ++next) {
         line->labels[count] = next->label;
@@ -128,7 +128,9 @@ void Errands::send_outcomes() {
       }
       queue.publish(count);
     }
-    outcomes.clear();
+    outcomes.erase(outcomes.begin(), outcomes.size() > kVisitPlaces ? outcomes.end() : next);
+    if (!outcomes.empty()) [[unlikely]]
+      outcomes_for_ |= only_bit(to);
   });
 }
 
@@ -154,7 +156,10 @@ std::size_t Errands::sort_out() {
 }
 
 bool Errands::serve(const Turn& turn) {
-  if (ready_.empty() && !parked_.has_readings()) return false;
+  if (ready_.empty() && !parked_.has_readings()) {
+    if (outcomes_for_ != 0) send_outcomes();
+    return false;
+  }
   const auto abandon_running = [this] {
     ParkedVisits::Reading* const reading = parked_.reading();
     if (reading != nullptr) parked_.end_reading();
