@@ -5,7 +5,7 @@
 The main job had held 7 M accesses a second for three releases, and made 12 flat out. A throwaway prototype made 26 to 28 on the same machines. Each of its cores owned an eighth of
 the keys, ran their callbacks, and had its own sockets, log and eviction. It had no guards, tasks, failure handling or real server. The aim was 14 M/s held, which takes about 24 flat out.
 
-**The aim is missed.** Pipelines make 13 M/s flat out, and hold less than tasks do. So the main job still uses tasks. [performance.md](../docs/performance.md#the-main-job) has the figures.
+**The aim is missed.** Pipelines make 13 M/s flat out, and hold less than tasks do. So the main job went on using tasks, until [the keeper kept a key's order](key-order.md). [performance.md](../docs/performance.md#the-main-job) has the figures.
 
 ## A second core, or each part in place
 

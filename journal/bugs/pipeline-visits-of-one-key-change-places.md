@@ -12,4 +12,4 @@
 
 **Cost.** Two lookups in a small table for each visit, and a turn for each update of a hot key. On one thread, with local and skewed keys, a visit took 170 to 240 ns, against 100 to 120: two runs of each, lightly optimised, on a busy machine.
 
-**Tried and failed.** Lines by hash would be cheaper, but a local key could then wait behind a remote one in an outage. That was not built.
+**Tried and failed.** Lines by hash would be cheaper, but a local key could then wait behind a remote one in an outage. That was not built. [key-order.md](../key-order.md) has what replaced this fix.

@@ -79,6 +79,7 @@ Every part has its own locks, so any thread can do the work of a keeper that has
 
 A [pipeline](../../docs/guides/pipelines.md) sends each visit to its key's keeper. That hashes all that have come, loads their buckets, loads their objects, and then runs them. With more keepers than preferred servers, each has one server, of either copy, and gets only keys that it holds. A keeper whose turns are long gives up some of its keys.
 If a visit is not run in time, its sender takes it back. Each side must first take the visit's *receipt*, so it runs once. One that still cannot go on becomes a task, and makes the ordinary call.
+A visit follows its key's previous one on the ring, and [the keeper keeps their order](../key-order.md).
 
 ## Eviction
 
