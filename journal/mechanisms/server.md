@@ -17,7 +17,7 @@ goes in short steps between reads. [The data protocol](../../docs/internals/prot
 ## Workers
 
 There is no dispatcher. Each worker has its own listener, connections and UDP port, and can read any object without a lock. An owner gets a channel to every worker, and starts with the one that
-has the fewest owners. If the server may use exactly as many CPUs as it has workers, each is pinned to one. Heartbeats come from a thread of their own.
+has the fewest owners. If the server may use exactly as many CPUs as it has workers, each is pinned to one. Heartbeats come from a thread of their own, which yields the core between slices of about 8 µs.
 
 | Priority | Work | How it gives way |
 |---|---|---|
@@ -27,7 +27,7 @@ has the fewest owners. If the server may use exactly as many CPUs as it has work
 | 4 | Repair | A page whenever the streams are idle. It slows on a busy worker, but never stops. |
 
 A worker that has not looked at its socket lately has a queue, or has lost its core, so an idle worker answers there in its place.
-A worker polls for some milliseconds after a read, and then sleeps. If other threads keep taking its core, it sleeps as soon as it is idle.
+A worker polls for some milliseconds after a read, and then sleeps. If other threads take a quarter of its core, or take it more than once for every eight reads, it sleeps as soon as it is idle.
 
 ## Writes
 

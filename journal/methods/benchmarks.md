@@ -31,7 +31,7 @@ These are the scenarios, their output and their targets, as of release 0.7. [The
 | [`containers`](#containers) | What does each container operation cost, element by element? |
 | [`scan`](#scan) | How fast is a remote `Vector` read, and what does that cost the main job? |
 
-[`hot-server`, `server-cores`, `server-store` and `server-disk`](../figures/pool.md#servers), `repair`, `transport`, `write-stream` and others time one part of the
+[`hot-server`, `hot-server-thin`, `server-cores`, `server-store` and `server-disk`](../figures/pool.md#servers), `repair`, `transport`, `write-stream` and others time one part of the
 system. `farheap-bench --help` lists them all, and each one's `--help` gives its options.
 
 ## Speed targets
@@ -61,6 +61,7 @@ runs of three, with no search and no retry.
 | One client among many | `hot-server --rate 7e5 --light` | `light_p99_to_echo` is at most 1.35, and `read_p99_to_echo` 1.5. The `light_client`'s p99 is within 1.25 times that with `--clients 10`. |
 | A server's cores | `server-cores` | Its four workers take all of the reads and writes |
 | Many clients | `hot-server --rate 7e5` | `p99_us` is within 1.25 times that with `--clients 10` |
+| The same, timing only the server | `hot-server-thin` | `p99_to_echo` is at most 1.5 at 55,000 requests a second for each worker, and `p99_us` under 500 at 80,000 |
 
 ## What all scenarios share
 

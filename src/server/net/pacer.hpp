@@ -2,7 +2,8 @@
 // sleeps, and measures how busy it is.
 //
 // Polling saves a read the 60 us or more of a wake-up, but only on a core that nobody else wants.
-// A worker that finds itself sharing one sleeps at once, and later tries polling again.
+// A worker that finds itself sharing one sleeps at once, unless that would delay far more reads
+// than its rival does, and later tries polling again.
 #pragma once
 
 #include <atomic>
