@@ -48,15 +48,20 @@ A kernel may ignore a yield, and a worker that is never idle keeps the core for 
 
 ## A server killed or paused
 
-| `main-job`, with tasks | Bad seconds | Repair |
+| `main-job` | Bad seconds | Repair |
 |---|---|---|
 | `failure@7e6`, before | 3 of 6 | About 3 s |
 | `failure@8e6`, with the variants alternating | 0 of 9 | About 3 s |
 | `failure@10e6` | 1 of 10 | About 6 s, since it gets what clients leave |
 | `pause@10e6` | 3 of 10 | |
+| With reads spread over all eight servers: `failure@10e6`; `pause@10e6` | 4 of 10; 4 of 10 | |
+| The same, `failure@9e6`, twice | 3 of 12; 5 of 12 | Over 7 s, in the second |
 
-These ran minutes apart, and the host's state explains more of the difference than the changes do. In two of the last run's bad seconds, random accesses to old memory stalled in every
-server at once: lookups of over 25 µs rose from 30 to 1,300 a second. The client fell 130 ms behind.
+The target of two bad seconds is **not shown**. These ran minutes apart, and the machine's state explains more of the differences than the changes do. Of the last four runs' 16 bad seconds, seven came before the fault.
+For two or three seconds at a time, first touches of old memory stalled in every server at once: lookups of over 25 µs rose from 30 a second to 1,300 or more. Prefetches did not stall, so these were
+presumably page faults, from the host's or the guest's management of memory.
+
+Spreading the reads costs the servers time. At 9 M/s each then gets about 40,000 requests of 6 keys a second, and is 60% busy before any repair.
 
 ## A thousand clients
 
@@ -72,7 +77,13 @@ A request there costs 9.5 µs with the probe: 5.5 to send, 1.8 to receive, 0.7 t
 | A worker keeps polling while it has eight reads for each time that it is preempted. A client on its own core preempts it for every read, so that case still sleeps. | Not timed: no rival shared a worker's core in these runs. Beside etcd, one had slept 9,900 times a second. |
 | Huge pages for `malloc` (left out) | None, in one pair of runs |
 
-THIN
+| p50 and p99, µs, in runs of 3 or 4 s | 55,000 a second for each worker | The echo | 80,000 | The echo |
+|---|---|---|---|---|
+| Before all of this page's changes, two runs | 12.0, 52; 12.8, 51 | 8.5, 30; 8.8, 31 | 15.5, 67; 17.2, 66 | 8.6, 32; 8.0, 30 |
+| After, in turn with the second | 11.6, 41 | 8.3, 23 | 15.2, 58 | 8.6, 28 |
+
+So the p99 at 80,000 is far under its target of 500 µs, and was before on this machine. At 55,000 it is 1.7 times the echo's, as before, and the target of 1.5 is **missed**.
+The timer's gaps alone are about 1% of the time, so the echo's p99 falls on either side of them from run to run.
 
 ## Still unbounded
 
