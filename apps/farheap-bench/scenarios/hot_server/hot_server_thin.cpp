@@ -5,9 +5,12 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include <array>
+#include <deque>
 #include <future>
+#include <string>
+#include <vector>
 
+#include "base/units.hpp"
 #include "cluster/local_cluster.hpp"
 #include "farheap/errors.hpp"
 #include "harness/child_process.hpp"
