@@ -800,9 +800,31 @@ TEST_F(DirectReaderTest, ReadsGatherForLongerAsTheirThreadsTurnsLengthenButNotWh
     EXPECT_TRUE(is_answered(direct, earlier, {&first}) && is_answered(direct, read, {&first}));
     return now - sent;
   };
-  EXPECT_GT(gather_with_turns_of(100us, false), 30us);
+  EXPECT_GT(gather_with_turns_of(100us, false), 25us);
   EXPECT_EQ(gather_with_turns_of(3us, false), 20us);
   EXPECT_LT(gather_with_turns_of(3us, true), 10us);
+}
+
+TEST_F(DirectReaderTest, OnlyAThreadThatSendsOftenToManyServersNeedsRelief) {
+  LoadedServer third(3);
+  Reader wide(sink());
+  wide.set_routes({.servers = {first.route(), second.route(), third.route()},
+                   .shards = {{1, {0}}, {1, {1}}, {1, {2}}, {1, {2}}}});
+  const auto needs_relief = [&](std::uint64_t shards, Duration pause) {
+    DirectReader lone(wide, own);
+    for (std::uint64_t i = 0; i < 200; ++i) {
+      now += pause;
+      Read& read = make_read();
+      read.hash = i % shards << 62;
+      lone.enqueue(read);
+      lone.exchange(now, false);
+      EXPECT_TRUE(is_answered(lone, read, {&first, &second, &third}));
+    }
+    return lone.needs_relief(now);
+  };
+  EXPECT_TRUE(needs_relief(3, 30us));
+  EXPECT_FALSE(needs_relief(2, 30us));
+  EXPECT_FALSE(needs_relief(3, 1ms));
 }
 
 TEST_F(DirectReaderTest, ReadersThatComeAndGoUseOneSocket) {

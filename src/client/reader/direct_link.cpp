@@ -90,7 +90,7 @@ void DirectLink::plan_looks(Instant not_before) {
     reads += request.reads.size();
   }
   if (!has_late) forget_at_ = Instant::max();
-  receive_at_ = reply_likely_at_ = has_late ? not_before : Instant::max();
+  receive_at_ = busy_receive_at_ = has_late ? not_before : Instant::max();
   late_at_ = Instant::max();
   if (reads == 0) return;
   // A reply takes about a nanosecond for each byte ahead of it.
@@ -98,7 +98,7 @@ void DirectLink::plan_looks(Instant not_before) {
              2 * Duration(reads * mean_item_bytes_);
   if (has_late) return;
   receive_at_ = oldest + earliest_trip(fastest_trip_);
-  reply_likely_at_ = std::max(oldest + likely_trip(round_trip_, fastest_trip_), not_before);
+  busy_receive_at_ = std::max(receive_at_, not_before);
 }
 
 // A request is late only if the socket is empty, so the thread's own absence does not count.

@@ -47,9 +47,9 @@ class alignas(kCacheLineBytes) DirectLink {
   bool has_work() const { return receive_at_ != Instant::max() || !queued_.empty(); }
   Instant last_sent() const { return last_sent_; }
 
-  /// Takes in replies if any is likely, or gives up on a late one. True if the sink was called.
+  /// Takes in replies if any may have come, or gives up on a late one. True if the sink was called.
   bool receive(Instant now, bool is_busy, DirectSink& sink) {
-    return now >= (is_busy ? reply_likely_at_ : receive_at_) && look(now, sink);
+    return now >= (is_busy ? busy_receive_at_ : receive_at_) && look(now, sink);
   }
   /// True if it sent anything.
   bool send_due(Instant now, Duration gather_time);
@@ -86,7 +86,7 @@ class alignas(kCacheLineBytes) DirectLink {
   std::vector<Read*> queued_;
   Instant rests_until_;
   Instant receive_at_ = Instant::max();
-  Instant reply_likely_at_ = Instant::max();
+  Instant busy_receive_at_ = Instant::max();
   Instant last_sent_;
   /// Late requests do not count.
   std::uint8_t in_flight_ = 0;

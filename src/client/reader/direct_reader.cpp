@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestUsualTurn = 50us;
 constexpr Duration kTurnMemory = 250us;
 constexpr Duration kShortestGather = 20us;
-constexpr Duration kLongestGather = 44us;
+constexpr Duration kLongestGather = 36us;
 
 constexpr Duration kBorrowingGap = 20ms;
 constexpr Duration kLongestDisuse = 1s;
@@ -57,15 +57,31 @@ Duration DirectReader::gather_time() const {
   return std::clamp(2 * mean_turn_, kShortestGather, kLongestGather);
 }
 
+// With many servers, it sends fewer packets to each.
+Duration DirectReader::present_gather_time() const {
+  if (idle_since_send_ >= kExchangeTime) return kLeastGather;
+  const Duration::rep links = own_server_ != 0 ? 1 : std::ssize(active_);
+  return gather_time() * std::clamp<Duration::rep>(links, 2, 4) / 2;
+}
+
+void DirectReader::send_due(DirectLink& link, Instant now, Duration gather_time) {
+  if (!link.send_due(now, gather_time)) return;
+  idle_since_send_ = {};
+  mean_gap_ += (std::min(now - std::exchange(last_sent_, now), kLongGap) - mean_gap_) / 32;
+}
+
+// What is nearly due would otherwise wait for the rest of the turn, and gain no read by that.
+void DirectReader::send_early() {
+  const Duration gather = present_gather_time();
+  const Instant now = Clock::now();
+  for (DirectLink* link : active_) send_due(*link, now, gather - (gather / 4));
+}
+
 bool DirectReader::exchange(Instant now, bool is_idle) {
   const Duration turn = std::clamp(now - std::exchange(last_turn_, now), {}, kLongestUsualTurn);
   mean_turn_ += (turn - mean_turn_) * turn.count() / kTurnMemory.count();
   if (is_idle) idle_since_send_ += std::min(turn, kLongestIdleTurn);
-  // With many servers, it sends fewer packets to each.
-  const Duration::rep links = own_server_ != 0 ? 1 : std::ssize(active_);
-  const Duration gather = idle_since_send_ >= kExchangeTime
-                              ? kLeastGather
-                              : gather_time() * std::clamp<Duration::rep>(links, 2, 4) / 2;
+  const Duration gather = present_gather_time();
   bool answered = false;
   bool has_dozers = false;
   for (DirectLink* link : active_) {
@@ -73,10 +89,7 @@ bool DirectReader::exchange(Instant now, bool is_idle) {
       answered = true;
       now = Clock::now();
     }
-    if (link->send_due(now, gather)) {
-      idle_since_send_ = {};
-      mean_gap_ += (std::min(now - std::exchange(last_sent_, now), kLongGap) - mean_gap_) / 32;
-    }
+    send_due(*link, now, gather);
     has_dozers |= link != last_.link && !link->has_work();
   }
   if (has_dozers) {

@@ -37,6 +37,8 @@ class DirectReader {
     }
     enqueue_slowly(read, copy);
   }
+  /// After a turn's last `enqueue`.
+  void send_early();
   /// A stage of a turn. True if the sink was called.
   bool exchange(Instant now, bool is_idle);
   /// Turns lengthen as their thread runs short of time, and only then are packets worth a long
@@ -59,6 +61,8 @@ class DirectReader {
 
   void enqueue_slowly(Read& read, Copy* copy);
   Borrowed link_to(Copy& copy, Instant now);
+  Duration present_gather_time() const;
+  void send_due(DirectLink& link, Instant now, Duration gather_time);
   void give_back_unused(Instant now);
 
   Reader& reader_;

@@ -284,7 +284,8 @@ void Link::publish_state() {
   Instant timers_at = std::min(is_suspect() ? report_at_ : Instant::max(), trial_.next_turn_at());
   Instant receive_at = is_suspect() && !bad_path ? Instant::min() : timers_at;
   Instant likely_at = timers_at;
-  const Duration likely = likely_trip(round_trip(), fastest_trip_);
+  // It is under the mean, or late polls would lengthen the trips that they measure.
+  const Duration likely = std::min(round_trip() * 7 / 8, fastest_trip_ + 15us);
   for (std::uint32_t slots = used_slots_; slots != 0; slots &= slots - 1) {
     const Request& request = requests_[static_cast<std::size_t>(std::countr_zero(slots))];
     likely_at = std::min(likely_at, request.sent + likely);

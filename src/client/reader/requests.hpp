@@ -36,14 +36,9 @@ inline Duration gather_time_at(int busy_percent, Duration gather_time) {
   return std::max(gather_time, std::min<Duration>(for_server, Pace::kLongestGather));
 }
 
-/// When an idle thread starts to look for a reply.
+/// When a thread starts to look for a reply.
 inline Duration earliest_trip(Duration fastest) {
   return std::min<Duration>(fastest * 3 / 4, std::chrono::microseconds(40));
-}
-/// When a busy one does. It is under the mean, or late looks would lengthen the trips that they
-/// measure.
-inline Duration likely_trip(Duration mean, Duration fastest) {
-  return std::min<Duration>(mean * 7 / 8, fastest + std::chrono::microseconds(15));
 }
 inline constexpr Duration kLongestLookGap = std::chrono::microseconds(30);
 /// Between a busy thread's looks.

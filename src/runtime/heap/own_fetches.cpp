@@ -48,6 +48,7 @@ void OwnFetches::begin_starts() {
 
 void OwnFetches::end_starts() {
   if (misses_ == 0) return;
+  direct_.send_early();
   space_.counters(Scheduler::pins())
       .misses.fetch_add(std::exchange(misses_, 0), std::memory_order_relaxed);
   space_.heap().engine().grow_index_if_crowded();
