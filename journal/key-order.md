@@ -19,7 +19,7 @@ So a hot key's 25 visits travel together. The invariants are at the top of `src/
 |---|---|---|
 | Wait at the sender | | Replaced in "Let a key's keeper keep the order of its visits" |
 | Chains by slot of a small hash table, with the old lines as a second, slow path | +53%, without that path | Not finished. A local key would wait behind a remote one of its slot, and the two paths would have to hand over to each other. |
-| One line for each key, linked through the visits themselves | +45 to 60% | Kept. It allocates nothing and copies no key, and serves loops too. On an idle machine, pipelines made 13.9, 14.2 and 13.1 M/s, against 8.4 to 9.1 in other runs. |
+| One line for each key, linked through the visits themselves | About +55% | Kept. It allocates nothing and copies no key, and serves loops too. On an idle machine, pipelines made 13.9, 14.2 and 13.1 M/s, against 8.4 to 9.1 for 0.6.0, which did not run in turn with it. |
 | No order at all | +3.1% on that | The price of the promise. It took 1.5 µs off a mean of 80 at 13 M/s. |
 
 A table with no unpredictable branch could win at most half of that 3.1%, and was not built. Reads of one key now form a chain too, and no longer run side by side.
@@ -60,3 +60,9 @@ That is 52 of 480. Batches are reused and allocate nothing, and filling them is 
 Four faults were planted. Ignoring the turn, and sending a visit to another ring than its predecessor's, each failed three of `KeyOrderTest`'s cases and nearly every seed of
 `farheap-program-sim --mix key-order`. Leaving followers on the ring was missed by both, until one case reused the receipt at once. Ignoring the turn for a read on its reply
 was missed, and no case forces it.
+
+## Two cores
+
+With `--cores 2` there is one query thread, and it keeps every key. Pipelines made 3.3 M/s flat out there, and tasks 3.0. **At 2 M/s the budget is still missed:**
+two runs of 5 s on the busy machine had a median of about 100 µs, and a p99 of 237 and 4,656. Two query threads, at half the size, had a median of 80, and a p99 of 233 and 219.
+The lone thread spent 7 to 12% of its time in turns of over 50 µs. Most of those were in the step that sends reads and takes replies, and not in the rings.
