@@ -75,6 +75,21 @@ an estimated 100 ns a record, by a library with 256-bit VAES, which Debian 12 la
 | Sealing once for both copies | An estimated 40 ns a record, or under 1% of an access. About twice that with no AVX-512. | A key for each heap, and a record layer outside TLS |
 | Sending without the kernel's copy | 4 to 6% of the background core, by the profile | [The buffer then goes cold](write-path.md#the-floor), which costs as much |
 
+## The companions at 2 M/s
+
+`write-bursts` and `mixed-sizes` were committed before any of this. Each cell is the p99 in µs of one run. They were over half an hour apart, and much else changed between them, so they show no gain of saving's.
+
+| | Before: tasks, 3 s | After: pipelines, 5 or 6 s |
+|---|---|---|
+| `write-bursts` | 149 | 116 |
+| `mixed-sizes` | 158 | 173, with a bad second |
+| `all-writes` | 111 | 216, with three bad seconds |
+| `--value 2KiB` | 188, with a bad second | 135 |
+| `churn`, in tasks both times | 261, with every second bad | 162 |
+
+In a calmer spell `--value 2KiB` had 103 and `churn` 130, with the background thread about 60% busy and no upkeep on query threads. So the client's saving is not their limit here.
+Switched within one run of `all-writes`, larger batches took the p99 from 153 to 138 µs in pipelines and from 128 to 127 in tasks, and the background thread from 80 to 70% busy.
+
 ## Wrong guesses
 
 - That equal slices of a 133 KB frame waste a segment, and that this matters. It is within the noise.

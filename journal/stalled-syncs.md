@@ -19,7 +19,7 @@ All eight servers shared one virtual disk with other work.
 
 The stalls are real, hit all servers at once, and drain the free room. The last two took more than the old room had. **No run without the change met a stall long enough to stop its queries,** so the last step of the cause is still inferred.
 
-Removing files is not the only trigger. Between half and two thirds of the slow operations in loads overlapped a removal, but removals were frequent, and syncs of over 200 ms came with files freed in steps too.
+Removing files is not the only trigger. From about half to two thirds of the slow operations in loads overlapped a removal, but removals were frequent, and syncs of over 200 ms came with files freed in steps too.
 
 ## What was built
 
