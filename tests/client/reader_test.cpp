@@ -695,7 +695,7 @@ class DirectReaderTest : public ReaderTest {
     return read;
   }
   /// The clock stands still meanwhile.
-  bool is_answered(DirectReader& by, const Read& read, std::vector<LoadedServer*> servers) {
+  bool is_answered(DirectReader& by, const Read& read, const std::vector<LoadedServer*>& servers) {
     for (const Instant end = Clock::now() + 30s; !read.is_claimed() && Clock::now() < end;) {
       for (LoadedServer* server : servers) server->serve();
       by.exchange(now + kTrip, true);
