@@ -231,7 +231,7 @@ class CoreSpace final : public Space, public SavedContainer {
   SpaceIndex index() const override { return index_.load(std::memory_order_acquire); }
   std::uint64_t hash(std::string_view key) const override { return Space::hash(key); }
   Counters& counters(const PinTable& pins) { return counters_.of(pins.thread().thread_number()); }
-  void count_access(const PinTable& pins, std::uint64_t count = 1) {
+  [[gnu::always_inline]] void count_access(const PinTable& pins, std::uint64_t count = 1) {
     counters_.count_access(pins.thread().thread_number(), count);
   }
   ContainerStats stats() const;

@@ -82,7 +82,7 @@ class SpaceCounters {
     const std::uint32_t mask = mask_.load(std::memory_order_acquire);
     return lanes_.load(std::memory_order_acquire)[thread & mask];
   }
-  void count_access(std::uint32_t thread, std::uint64_t count = 1) {
+  [[gnu::always_inline]] void count_access(std::uint32_t thread, std::uint64_t count = 1) {
     std::atomic<std::uint64_t>& accesses = of(thread).accesses;
     const std::uint64_t total = accesses.load(std::memory_order_relaxed) + count;
     accesses.store(total, std::memory_order_relaxed);
@@ -108,7 +108,7 @@ class SpaceCounters {
   static constexpr std::uint64_t kAccessesBeforeSpreading = 4096;
   static constexpr std::uint32_t kLanes = 64;
 
-  void spread();
+  [[gnu::cold, gnu::noinline]] void spread();
   std::uint64_t scaled_sum(IndexedCount Counters::* field, SpaceIndex index) const;
   std::span<Counters> spread_lanes() const {
     Counters* lanes = lanes_.load();

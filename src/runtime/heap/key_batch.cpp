@@ -22,9 +22,7 @@ using runtime::Scheduler;
 
 // Loading objects all at once would stall on the processor's queue of misses, and leave hot ones
 // time to be taken back by other cores. So a visit loads the one that comes this much later.
-constexpr std::size_t kKeysLoadedAhead = 7;
-// A contended object would be gone again by then, and its holder would have had to fetch it back.
-constexpr std::size_t kContendedKeysLoadedAhead = 2;
+constexpr std::size_t kKeysLoadedAhead = 5;
 
 constexpr std::uint64_t first_bits(std::size_t count) {
   return count >= KeyBatch::kMostKeys ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
@@ -135,29 +133,25 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   // Contended keys come last, and all visits to one in a row, so that its lines come only once.
   std::array<std::uint8_t, kMostKeys> turns;  // NOLINT(*-member-init)
   std::size_t count = 0;
-  std::uint64_t contended_turns = contended;
   const auto append = [&](std::uint64_t keys) {
     while (keys != 0) turns[count++] = static_cast<std::uint8_t>(take_lowest(keys));
   };
   append(local_first ? local & ~contended : first_bits(count_));
-  if (local_first) {
-    contended_turns = ~first_bits(count);
-    for (std::uint64_t left = contended; left != 0;) {
-      const std::uint64_t same = same_as(static_cast<std::size_t>(std::countr_zero(left)), left);
-      append(same);
-      left &= ~same;
-    }
-    contended_turns &= first_bits(count);
+  for (std::uint64_t left = local_first ? contended : 0; left != 0;) {
+    const std::uint64_t same = same_as(static_cast<std::size_t>(std::countr_zero(left)), left);
+    append(same);
+    left &= ~same;
   }
 
   const auto load = [&](std::size_t i) {
     index.whereabouts_of(places_[i].content).prefetch(for_write);
   };
   std::uint64_t unloaded = local & ~contended & ~first_bits(kKeysLoadedAhead);
+  if (count != 0 && (contended >> turns[0] & 1) != 0) load(turns[0]);
   for (std::size_t turn = 0; turn < count; ++turn) {
     if (unloaded != 0) load(take_lowest(unloaded));
-    while ((contended_turns & first_bits(turn + kContendedKeysLoadedAhead + 1)) != 0)
-      load(turns[take_lowest(contended_turns)]);
+    // Loaded any sooner, it would be gone again, and its holder would have had to fetch it back.
+    if (turn + 1 < count && (contended >> turns[turn + 1] & 1) != 0) load(turns[turn + 1]);
     const std::size_t i = turns[turn];
     FoundKey& found = FoundKey::of_this_thread;
     found.space = (local >> i & 1) != 0 ? space_ : nullptr;

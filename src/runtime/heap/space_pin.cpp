@@ -29,6 +29,7 @@ constexpr Duration kTimeForWriterToWake = std::chrono::milliseconds(60);
 // Most guards end within a microsecond, which is less than it costs to switch away and come back.
 // Each look takes a cache line from the holder, so they are few, and grow rarer.
 constexpr int kFirstPausesForGuard = 24;
+constexpr int kFirstBriefPauses = 8;
 constexpr int kMostPausesForGuard = 256;
 // In all: with something else to do, and without.
 constexpr int kBriefPausesInAll = 128;
@@ -317,7 +318,8 @@ CoreSpace::Pinned CoreSpace::try_pin_once(PinTable& pins, const Lookup& lookup) 
   ContendedKeys::of_this_thread.add(lookup.hash);
   const bool is_brief = pins.group() != nullptr || Scheduler::of_this_thread().has_other_tasks();
   Pinned pinned{nullptr, PinTable::kBusy};
-  for (int pauses = kFirstPausesForGuard, left = is_brief ? kBriefPausesInAll : kLongPausesInAll;
+  for (int pauses = is_brief ? kFirstBriefPauses : kFirstPausesForGuard,
+           left = is_brief ? kBriefPausesInAll : kLongPausesInAll;
        pinned.pin == PinTable::kBusy && left > 0;
        pauses = std::min(2 * pauses, kMostPausesForGuard)) {
     for (int i = 0; i < pauses; ++i) cpu_relax();

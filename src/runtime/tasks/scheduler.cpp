@@ -202,11 +202,13 @@ void Scheduler::start(TaskGroup& group, std::function<void()> body) {
 }
 
 void Scheduler::spawn(TaskGroup& group, std::function<void()> body) {
-  const Uncancellable uncancellable;
   start(group, std::move(body));
   // Otherwise a burst of spawns would leave replies unread until it ended.
   if (running_ != nullptr || waiting_.empty()) return;
-  if (const Instant now = Clock::now(); now >= next_round_in_burst_) run_round(now, nullptr);
+  const Instant now = Clock::now();
+  if (now < next_round_in_burst_) return;
+  const Uncancellable uncancellable;
+  run_round(now, nullptr);
 }
 
 void Scheduler::cut_short(Caller& task) {
