@@ -14,7 +14,7 @@ namespace {
 
 class PinTableTest : public ::testing::Test {
  protected:
-  ~PinTableTest() override { thread_.release(); }
+  void TearDown() override { thread_.release(); }
   Entry& entry_in(std::uint32_t state) {
     Entry& entry = *Entry::create(memory_.data() + Entry::kStartOffset, 1, "key", 0);
     entry.state = state;
