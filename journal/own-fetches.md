@@ -67,7 +67,7 @@ In a second run, the three that were kept took the queries over 200 µs at 16 M/
 
 The keeper's link rests, and its reads go to the other copies on the common lane. Once the routes change, seven servers are dealt to the seven keepers, so the number of requests stays as it was.
 
-These are all the runs, at 9 M/s, while other work loaded the machine. They show that two bad seconds are within reach, and not that they hold.
+These are all the runs, at 9 M/s, while other work loaded the machine. **The goal of at most two bad seconds is not shown to hold.**
 
 | Fault | Bad seconds | |
 |---|---|---|
@@ -75,3 +75,4 @@ These are all the runs, at 9 M/s, while other work loaded the machine. They show
 | Paused | 0 of 15 | The run before it, with no fault, had 10 bad seconds. |
 | Paused | 14 of 14 | It was behind from its first second, before the fault, and had warmed up at half the usual rate. It fell 2.8 s behind after the fault, for a reason that was not traced. |
 | Killed | 12 of 14 | This followed that run, and three of the twelve came before the fault. |
+| Killed | 8 of 15 | The p99 was 135 µs before the fault, and 193 to 261 in ten of the eleven seconds after it. Repair may be the cause, or a deal that fell back on the row of partitions. Neither was checked. |

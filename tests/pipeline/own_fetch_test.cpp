@@ -99,6 +99,11 @@ class ColdReader {
     return last_;
   }
 
+  /// Unlike `is_local`, it counts one that came while eviction was behind, into the reserve.
+  bool has_entry(std::uint64_t key) const {
+    return runtime::Index::is_entry_for(engine_.store().index.peek(hash_of(key)), hash_of(key));
+  }
+
   void report_no_reuse() const {
     constexpr std::size_t kUnused = 100'000;
     for (int i = 0; i < 10; ++i) {
@@ -125,9 +130,11 @@ class ColdReader {
       report_no_reuse();
     } while (!engine_.store().admission.lets_pass());
   }
+  std::uint64_t hash_of(std::uint64_t key) const {
+    return space_.hash({reinterpret_cast<const char*>(&key), sizeof key});
+  }
   const runtime::Fetch* fetch_of(std::uint64_t key) const {
-    const std::uint64_t content =
-        engine_.store().index.peek(space_.hash({reinterpret_cast<const char*>(&key), sizeof key}));
+    const std::uint64_t content = engine_.store().index.peek(hash_of(key));
     return runtime::Index::is_fetch(content)
                ? &engine_.fetches().at(runtime::Index::fetch_of(content))
                : nullptr;
@@ -147,13 +154,13 @@ TEST_F(OwnFetchTest, AnObjectIsKeptOnlyOnceItHasComeBack) {
   ColdReader reader(heap());
   const NumberReads::Visit first = reader.visit_reply([](std::uint64_t) {});
   EXPECT_EQ(first.note, first.key);
-  EXPECT_FALSE(reader.map.ref(first.key).is_local());
+  EXPECT_FALSE(reader.has_entry(first.key));
   const std::uint64_t misses = heap().stats().total.misses;
   for (int i = 0; i < 10; ++i) {
     reader.start(first.key);
     EXPECT_EQ(reader.finish().note, first.key);
   }
-  EXPECT_TRUE(reader.map.ref(first.key).is_local());
+  EXPECT_TRUE(reader.has_entry(first.key));
   EXPECT_LT(heap().stats().total.misses - misses, 10U);
 }
 
