@@ -28,6 +28,11 @@ Done failing(Reply<Result> reply) {
   return [reply = std::move(reply)](std::exception_ptr error) { reply(std::move(error), {}); };
 }
 
+bool is_unsaved(const ShardStream& stream, protocol::Epoch owner_epoch, protocol::Version version) {
+  return version.owner_epoch == owner_epoch && version.number > stream.saved_number() &&
+         version.number < stream.next_number();
+}
+
 ScanPage copy_page(const protocol::ScanResult& result) {
   std::size_t bytes = 0;
   for (const protocol::ScanItem& item : result.items) bytes += item.key.size() + item.value.size();
@@ -69,27 +74,35 @@ void StreamReader::fetch(const std::shared_ptr<ObjectRead>& read) {
   // Whatever a copy answers from now on includes every write up to this one.
   const protocol::Version as_of = replicator_.watermark(shard);
 
-  auto on_result = [=, this](ServerId server, const protocol::ReadResult& result) {
+  auto on_answer = [=, this](ServerId server, const protocol::DataReply::Body& body) {
+    const auto* result = answer_in<protocol::ReadResult>(&body);
+    if (result == nullptr) return false;
     protocol::StoredObject object =
-        result.object.value_or(protocol::StoredObject{.version = as_of, .erased = true});
+        result->object.value_or(protocol::StoredObject{.version = as_of, .erased = true});
     object.container = read->container;
     object.key = read->key;
     if (!object.erased && !is_sound(heap, object)) {
+      // Some member has yet to be sent that write, which will mend it. So all get another chance.
+      if (is_unsaved(replicator_.stream(shard), context_.record.owner_epoch, object.version)) {
+        read->corrupt.clear();
+        return false;
+      }
       read->corrupt.push_back(server);
       fetch(read);
-      return;
+      return true;
     }
     for (const ServerId corrupt : read->corrupt) {
       if (!links_.ready(corrupt)) continue;
       links_.request(corrupt, protocol::Mend{shard, as_of, object}, [](const auto*) {});
     }
     read->reply(nullptr, object.erased ? std::nullopt : std::optional(object.value));
+    return true;
   };
   ShardRequest request{shard,
                        protocol::Read{shard, read->container, read->key},
                        read->deadline,
                        read->corrupt,
-                       expecting<protocol::ReadResult>(std::move(on_result)),
+                       std::move(on_answer),
                        [read](std::exception_ptr error) { read->reply(std::move(error), {}); },
                        read->expected_bytes};
   request.forgive = [read] { read->corrupt.clear(); };

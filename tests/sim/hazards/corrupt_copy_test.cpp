@@ -148,5 +148,62 @@ TEST_F(CorruptCopy, OfAnUnsavedWriteIsLevelledFromTheOtherCopy) {
   read_all();
 }
 
+/// A write has reached one member and is corrupt there. The other has restarted and pulled it. That
+/// one answers reads, but refuses the write for a moment, since a snapshot has frozen it.
+class CorruptInFlight : public CorruptCopy {
+ protected:
+  void SetUp() override {
+    start({.servers = 2, .coordinators = 1, .shards = 1, .disks = 2});
+    world.run_for(1s);
+    const std::size_t ahead = holder(0, 1);
+    const std::size_t behind = 1 - ahead;
+    const Value before = get(0);
+    sim.cut_power(behind);
+    sim.network.block(owner->address(), server_address(behind));
+    write = owner->write({{0, 100}});
+    ASSERT_TRUE(eventually([&] { return stored(ahead, 0) != before; }));
+    written = stored(ahead, 0);
+    // The restart begins an epoch, in which its twin is sent the write again.
+    sim.network.block(server_address(behind), server_address(ahead));
+    sim.start_server(behind);
+    world.run_for(300ms);
+    corrupt(ahead, 0);
+    sim.network.unblock(server_address(behind), server_address(ahead));
+    ASSERT_TRUE(eventually([&] { return sim.servers[behind]->has_corrupt(sim.record().heap, 0); }));
+    world.run_for(100ms);
+
+    // The reader's greeting reaches both servers, and its order to freeze only one.
+    reader = sim.start_reader();
+    sim.network.block(server_address(behind), reader->address());
+    world.run_for(500ms);
+    sim.network.block(reader->address(), server_address(ahead));
+    sim.network.unblock(server_address(behind), reader->address());
+    world.run_for(10ms);
+    sim.network.unblock(owner->address(), server_address(behind));
+    corrupt(ahead, 1);  // So that only the frozen one can answer.
+    ASSERT_EQ(await(owner->read_by_stream(1), 120ms), Outcome::kOk);
+    ASSERT_EQ(write->outcome, Outcome::kPending);
+  }
+
+  void expect_no_loss(const Ticket& call) {
+    EXPECT_EQ(await(call, 30ms), Outcome::kPending);
+    reader.reset();
+    heal();
+    ASSERT_EQ(await(write), Outcome::kOk);
+    EXPECT_EQ(await(call), Outcome::kOk);
+    EXPECT_EQ(get(0), written);
+  }
+
+  std::unique_ptr<Reader> reader;
+  Ticket write;
+  Value written;
+};
+
+TEST_F(CorruptInFlight, IsNoLossToARead) { expect_no_loss(owner->read_by_stream(0)); }
+
+TEST_F(CorruptInFlight, IsNoLossToAScan) { expect_no_loss(owner->scan_around(0)); }
+
+TEST_F(CorruptInFlight, IsNoLossToAnAgent) { expect_no_loss(owner->call_agent_around(0)); }
+
 }  // namespace
 }  // namespace farheap::sim
