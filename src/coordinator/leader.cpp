@@ -356,8 +356,10 @@ void Leader::serve(LinkId link, const std::string& tenant, const protocol::Close
   Heap* heap = owned(link, tenant, request);
   if (heap == nullptr) return;
   if (request.destroy) allowances_.note_removal();
-  heaps_by_link_[link].erase(heap->id());
   close_heap(pool_, link, *heap, request);
+  // After a refusal, the link's end must still show that the owner has gone.
+  const Heap* left = pool_.catalog.find(request.owner.heap);
+  if (left == nullptr || left->owner_link != link) heaps_by_link_[link].erase(request.owner.heap);
 }
 
 void Leader::serve(LinkId /*link*/, const std::string& tenant,

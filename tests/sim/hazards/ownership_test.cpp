@@ -327,6 +327,33 @@ TEST_F(Hazard, CloseFailsWhatIsOutstandingAndNeedsNoCoordinator) {
   EXPECT_EQ(read->outcome, Outcome::kClosed);
 }
 
+/// The parameter says whether the pool is of 0.6, whose servers cannot prove an owner's end.
+class RefusedClose : public Hazard, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(EitherRelease, RefusedClose, ::testing::Bool());
+
+TEST_P(RefusedClose, LeavesTheHeapFreeOnceItsOwnerHasGone) {
+  start({.servers = 3, .coordinators = 1, .disks = 3, .has_coordinator_of_0_6 = GetParam()});
+  // The leader has something to store, and no server can witness that.
+  sim.servers[0]->pause();
+  sim.servers[1]->pause();
+  sim.cut_power(2);
+  owner->write({{0, 100}});
+  ASSERT_TRUE(eventually([&] { return sim.coordinators[0]->stands_still(); }));
+  ASSERT_EQ(await(owner->close(false)), Outcome::kOk);
+  crash_owner();
+  sim.servers[0]->resume();
+  sim.servers[1]->resume();
+  sim.start_server(2);
+  world.run_for(10s);
+  ASSERT_NE(sim.record().owner_token, 0U);
+
+  const Instant asked = world.now();
+  ASSERT_NO_FATAL_FAILURE(reopen());
+  EXPECT_LT(world.now() - asked, 1s);
+  read_all();
+}
+
 TEST(Simulator, ASeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(run_seed(seed).fingerprint, run_seed(seed).fingerprint) << "seed " << seed;
