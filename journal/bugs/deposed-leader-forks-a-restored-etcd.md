@@ -17,4 +17,4 @@ The witnesses refused its roll, so no server got the record. But `pool recover` 
 | Have the simulator adopt the heap before it checks the disks | The manual allows a dispute after a restore. But the operator would be asked a question whose answer the pool knows. |
 | Replace the record that nobody has seen | Chosen. |
 
-**What is left.** If a server that the record names is not heard, the heap is still disputed.
+**What is left.** If a server that the record names is not heard, the heap is still disputed. [That record must then not spread.](disputed-record-spreads-to-a-sleeper.md)

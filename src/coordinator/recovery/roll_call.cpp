@@ -169,7 +169,10 @@ void RollCall::follow_missed_servers(Pool& pool) const {
 
 void RollCall::tick(Pool& pool) {
   follow_missed_servers(pool);
+  const std::size_t disputes = pool.disputed.heaps().size();
   if (pool.catalog_checked) pool.disputed.drop_unheld(pool.roster);
+  // Such a heap's record may have been kept from its servers.
+  if (pool.disputed.heaps().size() != disputes) review_due_ = true;
   watch_dark_domains(pool);
   if (!pool.standstill.empty() && pool.now - std::max(step_since_, logged_at_) >= kLogInterval) {
     pool.actions.events.push_back(pool.standstill);

@@ -122,8 +122,9 @@ const Absence* Heap::absence_of(const Server& server) const {
   return lasts ? &found->second : nullptr;
 }
 
-Catalog::Catalog(Roster& roster, Actions& actions, std::mt19937_64& random)
-    : roster_(roster), actions_(actions), random_(random) {}
+Catalog::Catalog(Roster& roster, const DisputedHeaps& disputed, Actions& actions,
+                 std::mt19937_64& random)
+    : roster_(roster), disputed_(disputed), actions_(actions), random_(random) {}
 
 void Catalog::load(const std::vector<StoreEntry>& entries, Instant now) {
   for (const StoreEntry& entry : entries) {
@@ -179,6 +180,12 @@ std::optional<Epoch> Catalog::stalled_since(const Heap& heap, ShardIndex index) 
 
 void Catalog::send_record(Heap& heap, const Server& server) {
   if (!heap.published) return;
+  // A server that has missed both histories could no longer follow the one that has the data.
+  const auto holds_it = [&](const auto& entry) {
+    const protocol::HeapReport* report = entry.second.report_on(heap.id());
+    return report != nullptr && report->record == heap.published->id;
+  };
+  if (disputed_.contains(heap.id()) && std::ranges::none_of(roster_.servers(), holds_it)) return;
   heap.absences.erase(server.id());
   actions_.send(server.link, protocol::RecordUpdate{*heap.published});
 }

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "coordinator/state/actions.hpp"
+#include "coordinator/state/disputed_heaps.hpp"
 #include "coordinator/state/roster.hpp"
 #include "coordinator/state/settings.hpp"
 #include "coordinator/state/snapshot_holders.hpp"
@@ -145,7 +146,7 @@ struct Heap {
 
 class Catalog {
  public:
-  Catalog(Roster& roster, Actions& actions, std::mt19937_64& random);
+  Catalog(Roster& roster, const DisputedHeaps& disputed, Actions& actions, std::mt19937_64& random);
 
   /// Throws `Error` for an entry that this version cannot read.
   void load(const std::vector<StoreEntry>& entries, Instant now);
@@ -164,7 +165,8 @@ class Catalog {
   /// have died without seeing the shard's epoch: under a record that leaves that alone, it took
   /// writes.
   std::optional<Epoch> stalled_since(const Heap& heap, ShardIndex index) const;
-  /// Sends the published record. It is the only way by which a server gets one.
+  /// Sends the published record, unless it is disputed and no server has it. It is the only way by
+  /// which a server gets one.
   void send_record(Heap& heap, const Server& server);
 
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
@@ -224,6 +226,7 @@ class Catalog {
   void remember_removed(HeapId heap);
 
   Roster& roster_;
+  const DisputedHeaps& disputed_;
   Actions& actions_;
   std::mt19937_64& random_;
   std::unordered_map<HeapId, Heap> heaps_;

@@ -45,7 +45,8 @@ struct Pool {
   Instant elected_at = now;
   /// Of this leader's rolls. A server that shows it takes no more orders from an earlier leader.
   std::uint64_t term = 0;
-  Catalog catalog{roster, actions, random};
+  DisputedHeaps disputed;
+  Catalog catalog{roster, disputed, actions, random};
   /// Heaps with a shard in repair or on the move, or waiting for a place. Periodic work looks at
   /// these alone.
   std::set<HeapId> unsettled;
@@ -73,7 +74,6 @@ struct Pool {
   /// Until it has, nothing could vouch for a record, so no heap is made.
   bool has_witnesses = false;
   Recovery recovery;
-  DisputedHeaps disputed;
   Leftovers leftovers;
   /// Heaps whose record has been replaced as a whole, and whose servers have yet to be reviewed.
   std::vector<HeapId> adopted;

@@ -38,5 +38,52 @@ TEST_F(DeposedLeader, StoresNoSecondHistoryThatAnOperatorMustChooseFrom) {
   expect_everything_back();
 }
 
+/// A dead server may hold the deposed leader's record, so the heap is disputed. That server's twin
+/// has heard of neither history.
+class DeposedLeaderAndASleeper : public LastCopy {
+ protected:
+  void SetUp() override {
+    start({.servers = 7, .coordinators = 2, .shards = 8});
+    const std::size_t deposed = sim.coordinators[0]->leads() ? 0 : 1;
+    const std::size_t dead = member(0);
+    sleeper = member(1);
+    const std::string claim = sim.etcd.claim;
+    ASSERT_TRUE(eventually([&] { return sim.etcd.claim != claim; }));
+    world.run_for(20ms);
+    shared = sim.record();
+    sim.network.block(coordinator_address(deposed), kEtcdAddress);
+    owner->close(false);
+    world.run_for(100ms);
+    crash_owner();
+    sim.coordinators[deposed]->pause();
+    const testing::MemoryStore backup = sim.etcd;
+    sim.network.block(coordinator_address(1 - deposed), server_address(sleeper));
+    owner = &sim.start_owner({.take_over = true});
+    ASSERT_TRUE(eventually([&] { return sim.record().owner_epoch > shared.owner_epoch; }));
+    world.run_for(20ms);
+    crash_owner();
+
+    sim.coordinators[1 - deposed] = nullptr;
+    sim.network.reset_streams(server_address(sleeper));
+    sim.servers[dead] = nullptr;
+    world.run_for(100ms);
+    sim.restore_etcd(backup);
+    heal();
+    sim.coordinators[deposed]->resume();
+    sim.start_coordinator(1 - deposed);
+    ASSERT_TRUE(eventually([&] { return sim.coordinators[deposed]->status().disputed_heaps > 0; }));
+    world.run_for(5s);
+  }
+
+  protocol::HeapRecord shared;
+  std::size_t sleeper = 0;
+};
+
+TEST_F(DeposedLeaderAndASleeper, TheServersHistoryIsAdoptedWithTheSleepersLastCopy) {
+  EXPECT_EQ(sim.servers[sleeper]->record(shared.heap).value().id, shared.id);
+  sim.forget_the_dead();
+  expect_everything_back();
+}
+
 }  // namespace
 }  // namespace farheap::sim
