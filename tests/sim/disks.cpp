@@ -153,7 +153,16 @@ bool Simulation::give_up_lost_disks() {
              });
            });
   };
-  const bool needs_operator = !world.run_until(is_settled, 25s);
+  const auto is_its_record = [&](const auto& entry) {
+    const auto stored = protocol::decode<protocol::HeapRecord>(entry.second);
+    return stored && stored->heap == record_.heap;
+  };
+  bool needs_operator = !world.run_until(is_settled, 25s);
+  // No copy of an orphan is checked, whatever its disk is like. They must pass once it is adopted.
+  if (needs_operator && restored_ && std::ranges::none_of(etcd.entries, is_its_record)) {
+    adopt_disputed_heap();
+    needs_operator = !world.run_until(is_settled, 25s);
+  }
   // An `accept-loss` that was cut short has given up copies, and must be run again.
   if (needs_operator && !has_accepted_loss_) check_causes_of_waits();
   for (int round = 0; round == 0 || (round < 50 && !is_settled()); ++round) {

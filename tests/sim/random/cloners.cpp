@@ -1,10 +1,30 @@
 #include "sim/random/cloners.hpp"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
+namespace {
+
+/// Whether a value is corrupt on every member, and no owner is left who could send it again. The
+/// model judges that loss when the next owner reads the key.
+bool has_orphaned_corruption(Simulation& simulation) {
+  const protocol::HeapRecord& record = simulation.record();
+  const auto is_ruined = [&](Key key) {
+    return std::ranges::all_of(record.shards.at(simulation.shard_of(key)).members,
+                               [&](const protocol::Member& member) {
+                                 ServerNode* server = simulation.find_server(member.server);
+                                 return server != nullptr && server->has_corrupt(record.heap, key);
+                               });
+  };
+  return std::ranges::none_of(simulation.owners, [](const auto& one) { return one->is_open(); }) &&
+         std::ranges::any_of(simulation.model.keys(), is_ruined);
+}
+
+}  // namespace
 
 Cloners::Cloners(Simulation& simulation, Workload& workload)
     : simulation_(simulation), world_(simulation.world), workload_(workload) {
@@ -67,7 +87,11 @@ void Cloners::audit() {
     last->read_all();
     world_.run_until([&] { return has_ended(last); }, 60s);
     // Faults may have kept every owner from making the heap.
-    if (last->outcome() != (simulation_.record().heap != 0 ? Outcome::kOk : Outcome::kNotFound))
+    const Outcome expected = simulation_.record().heap != 0 ? Outcome::kOk : Outcome::kNotFound;
+    const bool awaits_owner = last->outcome() == Outcome::kUnavailable &&
+                              absl::StrContains(last->message(), "in flight is corrupt") &&
+                              has_orphaned_corruption(simulation_);
+    if (last->outcome() != expected && !awaits_owner)
       world_.violate("a snapshot of a healthy pool failed: " + last->message());
     count_ended();
   }
