@@ -57,3 +57,12 @@ Six of 14,900 [fresh seeds](../seeds-after-the-rules.md) ended about 1% over. Ea
 | 940002293, 940012180, 940014969, 940015543 | Claims. Nothing was sold in the last 4 to 16 s, while members changed and claimed 104 to 418 KB. In the first three, servers also took 19 to 70 KB of writes with no credit. |
 | 940003625 | A server returned to a pool that was all but sold, and its 17 KB were claimed. Another sold 7 KB more before its limit was lowered. |
 | 940011441 | The stale count above, which is fixed. |
+
+Four of the next 20,000 did the same, by 0.9 to 1.7%. These are the KB that servers booked during the faults, summed over the servers.
+
+| Seed | Claimed | Taken with no credit | Sold | Cause |
+|---|---|---|---|---|
+| 970010496 | 291 | 33 | 1 | Claims |
+| 970012510 | 136 | 16 | 0 | Claims |
+| 970017424 | 75 | 0 | 58 | Claims, probably: all of them came in the last 4 s, and nearly all sales before. |
+| 970009611 | 169 | 0 | 144 | Not settled. The claims came 11 s before the end, and 73 KB were sold in the last 2 s, after two restores of etcd and a server's death. |
