@@ -31,9 +31,9 @@ bool lists(const std::string& controllers, std::string_view wanted) {
 }
 
 /// On a hybrid host both versions have a line, and the controller belongs to version 1.
-std::optional<Membership> read_membership(const fs::path& root, std::string_view controller) {
+std::optional<Membership> read_membership(const fs::path& thread, std::string_view controller) {
   std::optional<Membership> unified;
-  std::istringstream file = plain_stream(read_text(root / "proc/thread-self/cgroup"));
+  std::istringstream file = plain_stream(read_text(thread / "cgroup"));
   for (std::string line; std::getline(file, line);) {
     const Fields fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     if (fields.size() != 3) continue;
@@ -72,9 +72,10 @@ struct Group {
   fs::path directory;
 };
 
-/// `/proc/self` would be the first thread, which may have ended.
-std::optional<Group> find_group(const fs::path& root, std::string_view controller) {
-  const auto member = read_membership(root, controller);
+/// `thread` is a folder in /proc.
+std::optional<Group> find_group(const fs::path& root, const fs::path& thread,
+                                std::string_view controller) {
+  const auto member = read_membership(thread, controller);
   if (!member) return std::nullopt;
   std::istringstream file = plain_stream(read_text(root / "proc/thread-self/mountinfo"));
   for (std::string line; std::getline(file, line);) {
@@ -95,6 +96,14 @@ std::optional<Group> find_group(const fs::path& root, std::string_view controlle
   return std::nullopt;
 }
 
+/// Version 1 can move one thread alone, and charges all memory to the first thread's group. Once
+/// that thread has ended, its files say nothing.
+fs::path owner_of_memory(const fs::path& root) {
+  std::uint64_t mapped_pages = 0;
+  plain_stream(read_text(root / "proc/self/statm")) >> mapped_pages;
+  return root / (mapped_pages != 0 ? "proc/self" : "proc/thread-self");
+}
+
 /// Version 1 writes "no quota" as -1, and version 2 as "max".
 std::optional<double> read_quota(int version, const fs::path& group) {
   double quota = 0;
@@ -111,7 +120,7 @@ std::optional<double> read_quota(int version, const fs::path& group) {
 }  // namespace
 
 std::optional<double> cpu_quota(const fs::path& root) {
-  const std::optional<Group> own = find_group(root, "cpu");
+  const std::optional<Group> own = find_group(root, root / "proc/thread-self", "cpu");
   if (!own) return std::nullopt;
   std::optional<double> tightest;
   for (fs::path group = own->directory;; group = group.parent_path()) {
@@ -122,7 +131,7 @@ std::optional<double> cpu_quota(const fs::path& root) {
 }
 
 std::optional<MemoryCgroup> MemoryCgroup::find(const fs::path& root) {
-  const std::optional<Group> own = find_group(root, "memory");
+  const std::optional<Group> own = find_group(root, owner_of_memory(root), "memory");
   if (!own) return std::nullopt;
   return MemoryCgroup{own->version, own->mount, own->directory};
 }

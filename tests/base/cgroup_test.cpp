@@ -161,6 +161,26 @@ TEST_F(CgroupTest, ADefaultBudgetFollowsALimitThatIsSetLaterOrInAnotherGroup) {
   EXPECT_THAT(limit.revise(700 * kMiB, 0, now += 1s), Optional(Lt(440 * kMiB)));
 }
 
+TEST_F(CgroupTest, ADefaultBudgetFollowsTheFirstThreadsGroupWhileThatThreadLives) {
+  using namespace std::chrono_literals;
+  write("proc/self/statm", "900 300 100 10 0 200 0");
+  write("proc/self/cgroup", "4:memory:/large");
+  write("proc/thread-self/cgroup", "4:memory:/large");
+  write("proc/thread-self/mountinfo", "32 23 0:28 / /cg rw - cgroup cgroup rw,memory");
+  write("cg/large/memory.limit_in_bytes", std::to_string(kGiB));
+  write("cg/small/memory.limit_in_bytes", std::to_string(kGiB / 2));
+  runtime::MemoryLimit limit({}, root);
+  Instant now = Clock::now();
+  EXPECT_THAT(limit.revise(limit.most_bytes(), 0, now), Optional(Gt(700 * kMiB)));
+  write("proc/self/cgroup", "4:memory:/small");
+  EXPECT_THAT(limit.revise(700 * kMiB, 0, now += 1s), Optional(Lt(440 * kMiB)));
+
+  write("proc/self/statm", "0 0 0 0 0 0 0");
+  write("proc/self/cgroup", "4:memory:/");
+  EXPECT_THAT(limit.revise(400 * kMiB, 0, now += 30s), Optional(Gt(700 * kMiB)));
+  EXPECT_EQ(MemoryCgroup::find(root).value().directory, root / "cg/large");
+}
+
 TEST_F(CgroupTest, ADefaultBudgetShrinksWithNoDescriptorToSpare) {
   using namespace std::chrono_literals;
   enter_version_2();

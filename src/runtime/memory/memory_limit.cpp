@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdlib>
+#include <utility>
 
 #include "base/plain_text.hpp"
 #include "base/units.hpp"
@@ -78,15 +79,23 @@ std::size_t MemoryLimit::anonymous_bytes() {
   return (resident - from_files) * page_bytes();
 }
 
-// A running process can be put into another group.
+std::string MemoryLimit::read_membership() {
+  return files_.read(root_ / "proc/self/cgroup").value_or("") +
+         files_.read(root_ / "proc/thread-self/cgroup").value_or("");
+}
+
+// A running process, or its first thread, can be put into another group. One that is moved again
+// meanwhile is found at the next look.
 void MemoryLimit::follow_move() {
-  if (files_.read(root_ / "proc/thread-self/cgroup") == membership_) return;
+  std::string membership = read_membership();
+  if (membership == membership_) return;
   const std::optional<MemoryCgroup> group = MemoryCgroup::find(root_);
   if (!group) return;
   group_ = group;
+  membership_ = std::move(membership);
   files_ = {};
   files_.keep_open("/proc/thread-self/statm");
-  membership_ = files_.read(root_ / "proc/thread-self/cgroup");
+  read_membership();  // This keeps its files open too.
 }
 
 std::optional<MemoryLimit::Share> MemoryLimit::read_share(std::size_t own_bytes) {

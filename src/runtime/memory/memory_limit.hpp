@@ -52,6 +52,7 @@ class MemoryLimit {
   };
 
   std::size_t anonymous_bytes();
+  std::string read_membership();
   void follow_move();
   std::optional<Share> read_share(std::size_t own_bytes);
 
