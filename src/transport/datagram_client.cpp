@@ -10,16 +10,13 @@
 #include "base/check.hpp"
 #include "base/system_error.hpp"
 #include "base/uncancellable.hpp"
-#include "base/units.hpp"
 #include "transport/reassembler.hpp"
 #include "transport/socket.hpp"
 
 namespace farheap::transport {
 namespace {
 
-constexpr std::size_t kSlots = 8;
-/// The most that UDP_GRO delivers at once.
-constexpr std::size_t kSlotBytes = 64 * kKiB;
+constexpr std::size_t kSlots = ReceiveBuffer::kSlots;
 constexpr int kSocketBufferBytes = 1 << 20;
 constexpr std::size_t kCacheLineBytes = 64;
 
@@ -39,8 +36,6 @@ std::size_t stride_of(const mmsghdr& received) {
 }
 
 }  // namespace
-
-ReceiveBuffer::ReceiveBuffer() : memory_(kSlots * kSlotBytes, Mapping::Pages::kSmall) {}
 
 /// What siblings share.
 struct DatagramClient::Channel {
@@ -108,7 +103,7 @@ std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
   std::array<Control, kSlots> controls;
   std::array<mmsghdr, kSlots> received;
   for (std::size_t i = 0; i < most; ++i) {
-    slots[i] = {buffer.memory_.data() + (i * kSlotBytes), kSlotBytes};
+    slots[i] = {buffer.slot(i), ReceiveBuffer::kSlotBytes};
     received[i].msg_hdr = {.msg_iov = &slots[i],
                            .msg_iovlen = 1,
                            .msg_control = &controls[i],

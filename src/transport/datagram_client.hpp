@@ -10,22 +10,12 @@
 #include <string_view>
 
 #include "base/file_descriptor.hpp"
-#include "base/mapping.hpp"
 #include "base/prefetch_list.hpp"
 #include "transport/channel.hpp"
 #include "transport/endpoint.hpp"
+#include "transport/receive_buffer.hpp"
 
 namespace farheap::transport {
-
-/// Scratch space for receiving. Keep one for each thread, and use it with any number of channels.
-class ReceiveBuffer {
- public:
-  ReceiveBuffer();
-
- private:
-  friend class DatagramClient;
-  Mapping memory_;
-};
 
 class DatagramClient {
  public:

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
-#include "base/per_thread.hpp"
 
 namespace farheap::client {
 namespace {
@@ -30,8 +29,6 @@ constexpr Duration kPatiencePerLoad = 4us;
 // Below this, a server's queue is too short to be worth steering around.
 constexpr int kEasyPercent = 40;
 constexpr float kReadsInASharedPacket = 2.5F;
-
-transport::ReceiveBuffer& receive_buffer() { return per_thread<transport::ReceiveBuffer>(); }
 
 }  // namespace
 
@@ -161,7 +158,8 @@ bool Link::receive(Instant now) {
   };
   pause_point("read.receiving");
   if (socket_) {
-    socket_->receive(receive_buffer(), take, expects_several_.load(std::memory_order_relaxed));
+    transport::ReceiveBuffer buffer;
+    socket_->receive(buffer, take, expects_several_.load(std::memory_order_relaxed));
   }
   return replied;
 }
