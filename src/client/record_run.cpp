@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 #include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
 #include "base/mapping.hpp"
 #include "base/units.hpp"
+#include "client/page_pool.hpp"
 
 namespace farheap::client {
 namespace {
@@ -18,7 +18,6 @@ constexpr std::size_t kRunPageBytes = 8 * kKiB;
 constexpr std::size_t kFirstRunPageBytes = 512;
 /// A larger record gets a buffer to itself.
 constexpr std::size_t kMostPagedRecordBytes = 256 * kKiB;
-constexpr std::size_t kMostSpareBytes = 8 * kMiB;
 /// To keep a record in one piece, a writer leaves at most this share of a page empty.
 constexpr std::size_t kPageBytesPerSkippedByte = 8;
 
@@ -31,58 +30,55 @@ std::shared_ptr<char> new_bytes(std::size_t bytes) {
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 
-/// A steady writer touches no fresh memory, and gets the blocks that were used last. A thread that
-/// finds another here uses `malloc`, since that one may have lost its core.
+/// Room for the count of a page's owners.
+constexpr std::size_t kOwnerCountBytes = 48;
+
 template <std::size_t kBytes>
-class SpareBlocks {
- public:
-  void* take() {
-    if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != 0) {
-      return spare_[--count_];
-    }
-    return operator new(kBytes);
-  }
-  void give_back(void* block) {
-    if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != spare_.size()) {
-      spare_[count_++] = block;
-      return;
-    }
-    operator delete(block);
-  }
+PagePool& pool_of() {
+  struct Sized : PagePool {
+    Sized() : PagePool(kOwnerCountBytes + kBytes) {}
+  };
+  return per_process<Sized>();
+}
 
- private:
-  SpinLock lock_;
-  std::size_t count_ = 0;
-  std::array<void*, kMostSpareBytes / kBytes> spare_{};
-};
-
-/// A page and the count of its owners lie in one spare block.
-template <class T>
+/// A page and the count of its owners lie in one of the pool's.
+template <class T, std::size_t kBytes>
 struct PageAllocator {
   using value_type = T;
+  template <class Other>
+  struct rebind {  // NOLINT(*-identifier-naming)
+    using other = PageAllocator<Other, kBytes>;
+  };
 
   PageAllocator() = default;
   template <class Other>
-  PageAllocator(const PageAllocator<Other>& /*other*/) {}  // NOLINT(*-explicit-*)
+  PageAllocator(const PageAllocator<Other, kBytes>& other)  // NOLINT(*-explicit-*)
+      : pool(other.pool) {}
   bool operator==(const PageAllocator&) const = default;
 
   T* allocate(std::size_t /*one*/) {
-    return static_cast<T*>(per_process<SpareBlocks<sizeof(T)>>().take());
+    static_assert(sizeof(T) <= kOwnerCountBytes + kBytes);
+    return static_cast<T*>(pool->take());
   }
-  void deallocate(T* block, std::size_t /*one*/) {
-    per_process<SpareBlocks<sizeof(T)>>().give_back(block);
-  }
+  void deallocate(T* block, std::size_t /*one*/) { pool->give_back(block); }
+
+  PagePool* pool = &pool_of<kBytes>();
 };
 
 template <std::size_t kBytes>
 std::shared_ptr<char> new_page() {
   using Page = std::array<char, kBytes>;
-  auto page = std::allocate_shared_for_overwrite<Page>(PageAllocator<Page>());
+  auto page = std::allocate_shared_for_overwrite<Page>(PageAllocator<Page, kBytes>());
   char* const bytes = page->data();
   return {std::move(page), bytes};
 }
 
 }  // namespace
+
+bool release_idle_pages(Instant now) {
+  return pool_of<RunWriter::kLargePageBytes>().release_idle_chunk(now) ||
+         pool_of<kRunPageBytes>().release_idle_chunk(now);
+}
 
 void RunWriter::add(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
   if (char* const place = try_reserve(record.encoded_bytes(), charged_bytes)) {

@@ -11,7 +11,7 @@
 #include <memory>
 #include <string_view>
 
-#include "base/spin_lock.hpp"
+#include "base/clock.hpp"
 #include "protocol/write_record.hpp"
 #include "transport/shared_bytes.hpp"
 
@@ -31,6 +31,10 @@ struct RecordRun {
   /// `runs_to_lost_shards`.
   bool is_redundant = false;
 };
+
+/// Gives the kernel some pages that no writer of the process has needed for a while. False if there
+/// were none.
+bool release_idle_pages(Instant now);
 
 /// One thread at a time may use it.
 class RunWriter {

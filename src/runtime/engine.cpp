@@ -11,6 +11,7 @@
 #include "base/cpus.hpp"
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
+#include "client/record_run.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/oversize_object.hpp"
@@ -205,6 +206,7 @@ void Engine::follow_memory_limit() {
   const bool has_new_stacks = stacks.has_unmeasured();
   if (growth_.wants_look()) limit_.look_again();
   const bool reads_limits = limit_.is_look_due(now);
+  if (reads_limits) client::release_idle_pages(now);
   pause_point("limit.looking");
   if (const auto budget =
           limit_.revise(arena.limit_bytes(), committed_bytes, now, stacks.kernel_bytes())) {
