@@ -152,6 +152,22 @@ TEST_F(EvictorTest, ColdObjectsOfTheMainQueueLeaveOnlyIfThatFreesTheirSegment) {
   EXPECT_EQ(find(among_cold), nullptr);
 }
 
+TEST_F(EvictorTest, NoStepChangesAllOfAHotSegment) {
+  store_.admission.size_bias.learn(1e6F * SizeBias::weight_of(kValueBytes), 1'000'000);
+  queue_ = Queue::kMain;
+  add(kObjectsInASegment, 0, State::kUses);
+  crowd_budget();
+  std::uint64_t have_paid = 0;
+  for (int steps = 0; steps == 0 || evictor_.has_sweeps(0); ++steps) {
+    ASSERT_TRUE(evictor_.step(now_ += 2us, {0, 0, Reach::kAny}));
+    const std::uint64_t before = std::exchange(have_paid, 0);
+    for (std::uint64_t key = 0; key < keys_; ++key)
+      have_paid += find(key)->state != State::kUses ? 1 : 0;
+    EXPECT_LT(have_paid - before, kObjectsInASegment / 4);
+  }
+  EXPECT_GT(have_paid, kObjectsInASegment * 9 / 10);
+}
+
 TEST_F(EvictorTest, DirtyObjectsStayUntilSavedAndAnotherThreadThenDropsThem) {
   owner_.answers = false;
   const std::uint64_t dirty = add(kObjectsInASegment, 0, State::kDirty);

@@ -307,7 +307,10 @@ Evictor::SweepPtr Evictor::end_pass(Desk& desk, SweepPtr sweep, Instant now) {
   }
   if (sweep->left.empty() && !sweep->hot.empty()) {
     sweep->start_moving();
-    if (!sweeper_->is_dense(*sweep, sweep->bytes_left())) return sweep;
+    sweep->is_staying = sweeper_->is_dense(*sweep, sweep->bytes_left());
+    return sweep;
+  }
+  if (sweep->is_staying) {
     sweeper_->keep_hot_block(*sweep);
   } else if (!sweep->left.empty() && waited > (unsaved ? kUnsavedPatience : kPinnedPatience)) {
     sweep->start_moving();

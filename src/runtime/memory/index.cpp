@@ -11,8 +11,12 @@
 namespace farheap::runtime {
 namespace {
 
-// Small enough that moving one partition takes tens of microseconds.
+// Whoever changes a partition waits while it is moved. That takes about 25 µs with the first size.
+// The second takes eight times as long, but few threads meet one partition among so many, and an
+// empty table stays small.
+constexpr std::size_t kBudgetBytesPerShortPartition = std::size_t{256} << 10;
 constexpr std::size_t kBudgetBytesPerPartition = std::size_t{2} << 20;
+constexpr std::size_t kMostShortPartitions = 1024;
 constexpr std::size_t kSmallestEntryBytes = Entry::bytes_for(0, 0);
 
 // How many buckets an insert passes before it asks for growth, and before it gives up. One that
@@ -25,8 +29,10 @@ constexpr std::uint32_t kMostSpilled = 128;
 constexpr std::size_t kMostEntriesPerBucket = 5;
 
 std::size_t partitions_for(std::size_t budget_bytes) {
+  const std::size_t least = std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerShortPartition,
+                                                    16, kMostShortPartitions);
   return std::bit_floor(
-      std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerPartition, 16, 65536));
+      std::clamp<std::size_t>(budget_bytes / kBudgetBytesPerPartition, least, 65536));
 }
 
 // It leaves the locks, which a thread that came too late may hold for a moment.

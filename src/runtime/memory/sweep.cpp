@@ -17,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kEntriesPerSlice = 32;
+constexpr std::size_t kStayingEntriesPerSlice = 160;
 constexpr std::size_t kBytesPerSlice = 24 * kKiB;
 // Objects that a stalled shard cannot take are moved on like hot ones, so that they fill neither
 // their blocks nor the outbox. Past this share of the budget in this time, writers are paced.
@@ -103,6 +104,16 @@ void note_fate(Sweep& sweep, const Sweep::Candidate& resident, Fate fate) {
   sweep.left[sweep.kept++] = resident;
 }
 
+void spend_uses(std::span<const Sweep::Candidate> staying) {
+  constexpr std::size_t kEntriesAhead = 8;
+  for (std::size_t i = 0; i < staying.size(); ++i) {
+    prefetch_for_write(&staying[std::min(i + kEntriesAhead, staying.size() - 1)].entry->state);
+    std::uint32_t state = staying[i].entry->state.load();
+    if ((state & (State::kWriter | State::kDead)) != 0) continue;
+    staying[i].entry->state.compare_exchange_strong(state, staying[i].rule.spend_uses(state));
+  }
+}
+
 }  // namespace
 
 std::size_t Sweep::bytes_left() const {
@@ -126,6 +137,11 @@ void Sweep::start_moving() {
 }
 
 bool BlockSweeper::advance(Sweep& sweep) {
+  if (sweep.is_staying) {
+    const std::size_t count = std::min(kStayingEntriesPerSlice, sweep.left.size() - sweep.next);
+    spend_uses(std::span(sweep.left).subspan(sweep.next, count));
+    return (sweep.next += count) == sweep.left.size();
+  }
   // Each step starts the cache misses of the slice that the next one settles.
   if (sweep.walked_to == sweep.victim.first()) {
     prefetch_bytes(sweep.walked_to, kWalkAheadBytes, false);
@@ -393,11 +409,13 @@ void BlockSweeper::keep_hot_block(const Sweep& sweep) {
     if (is_deferred(any)) spend_on_deferral(sweep.bytes_left());
     unshare(*any.entry);
   }
-  keep_in_place(sweep);
+  queue_again(sweep);
 }
 
 void BlockSweeper::give_up(const Sweep& sweep) {
-  if (!offer_gaps(sweep)) keep_in_place(sweep);
+  if (offer_gaps(sweep)) return;
+  spend_uses(sweep.left);
+  queue_again(sweep);
 }
 
 bool BlockSweeper::try_free(const Sweep& sweep) {
@@ -411,12 +429,7 @@ bool BlockSweeper::try_free(const Sweep& sweep) {
   return !is_watched;
 }
 
-void BlockSweeper::keep_in_place(const Sweep& sweep) {
-  for (const Candidate& resident : sweep.left) {
-    std::uint32_t state = resident.entry->state.load();
-    if ((state & (State::kWriter | State::kDead)) != 0) continue;
-    resident.entry->state.compare_exchange_strong(state, resident.rule.spend_uses(state));
-  }
+void BlockSweeper::queue_again(const Sweep& sweep) {
   Queue queue = sweep.victim.queue == Queue::kBorrowed ? Queue::kBorrowed : Queue::kMain;
   if (spares_unused(sweep) && 2 * sweep.unused_bytes > sweep.bytes_left()) queue = Queue::kOnce;
   store_.log.queues().push(sweep.victim.block, queue, sweep.victim.partition);

@@ -52,6 +52,8 @@ struct Sweep {
   std::size_t unused_bytes = 0;
   std::size_t hot_bytes = 0;
   bool is_moving = false;
+  /// The last pass leaves the entries where they are, and only takes the uses for another turn.
+  bool is_staying = false;
   /// There was room to save its entries when it began or resumed, so they need not ask again.
   bool admitted = false;
   /// The last pass left entries that are on their way to the pool.
@@ -74,7 +76,7 @@ class BlockSweeper {
   bool is_dense(const Sweep& sweep, std::size_t staying_bytes) const;
 
   /// Each of these ends a sweep, after `start_moving`.
-  /// Queues a block that is nearly all hot again, as it is.
+  /// Queues a block that has had its pass for staying again, as it is.
   void keep_hot_block(const Sweep& sweep);
   /// Puts the block back to use around whatever could not leave it.
   void give_up(const Sweep& sweep);
@@ -97,7 +99,7 @@ class BlockSweeper {
   bool is_deferred(const Resident& resident) const;
   void spend_on_deferral(std::size_t bytes);
   bool waits_for_pool(const Resident& resident) const;
-  void keep_in_place(const Sweep& sweep);
+  void queue_again(const Sweep& sweep);
   bool offer_gaps(const Sweep& sweep);
 
   Store& store_;
