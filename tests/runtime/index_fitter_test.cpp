@@ -169,8 +169,9 @@ TEST_F(IndexFitterTest, ARunFromOneHomeEndsBeforeItsCountOverflows) {
 }
 
 TEST_F(IndexFitterTest, NeighbouringHashesSurviveAShrinkingThatGivesThemOneHome) {
-  for (std::uint32_t number = 0; number < 200'000; ++number) insert(number);
-  for (std::uint32_t number = 0; number < 200'000; ++number) ASSERT_TRUE(erase(number));
+  const std::size_t earlier = 6250 * store_.index.partitions();
+  for (std::uint32_t number = 0; number < earlier; ++number) insert(number);
+  for (std::uint32_t number = 0; number < earlier; ++number) ASSERT_TRUE(erase(number));
   constexpr std::uint32_t kCount = 1000;
   const auto hash = [](std::uint32_t i) { return std::uint64_t{i} * 2048; };
   const auto content = [&](std::uint32_t i) { return Index::content_of_fetch(i, hash(i)); };
