@@ -75,19 +75,6 @@ TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
   EXPECT_EQ(store_.arena.committed_bytes(), empty_bytes);
 }
 
-TEST_F(IndexFitterTest, InAFullBudgetTheTableGrowsByAShortStep) {
-  std::uint32_t count = 0;
-  while (count < 500'000) insert(count++);
-  settle();
-  crowd_budget();
-  settle();
-  const std::size_t slots = store_.index.slots();
-  while (count % 1000 != 0 || store_.index.load() < 0.505) insert(count++);
-  settle();
-  EXPECT_GT(store_.index.slots(), slots);
-  EXPECT_LT(store_.index.slots(), slots + (slots / 6));
-}
-
 TEST_F(IndexFitterTest, InsertsGrowTheTableInMemoryThatWasTakenAhead) {
   std::uint32_t count = 0;
   while (count < 100'000) insert(count++);

@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 constexpr double kSparseLoad = 0.2;
 constexpr double kFittedLoad = 0.39;
 constexpr double kCrowdedLoad = 0.5;
-// In a full budget, objects make way for each bucket, and their number changes slowly.
-constexpr double kFittedLoadWhenFull = 0.45;
 // Among thousands of tiny partitions, one fills by chance at a lower load.
 constexpr double kCrowdedTinyLoad = 0.45;
 constexpr std::uint32_t kTinyPartitionBuckets = 48;
@@ -124,9 +122,7 @@ void IndexFitter::plan(bool must_grow) {
 std::uint32_t IndexFitter::fitted_buckets(double load) const {
   const std::uint32_t most = store_.index.most_partition_buckets();
   const bool small = least_buckets_ < std::max(kTinyPartitionBuckets, most / 32);
-  const bool displaces = load >= kCrowdedLoad && spare_bytes() < 0;
-  const double usual_load = displaces ? kFittedLoadWhenFull : kFittedLoad;
-  const double fitted = least_buckets_ * load / (small ? kFittedLoad * 2 / 3 : usual_load);
+  const double fitted = least_buckets_ * load / (small ? kFittedLoad * 2 / 3 : kFittedLoad);
   return std::clamp(static_cast<std::uint32_t>(fitted), Index::kMinPartitionBuckets, most);
 }
 
