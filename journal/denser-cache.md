@@ -82,7 +82,9 @@ Growing only to 45% avoids that. But each resize loses the ghosts, and fewer gho
 | The changes above, and short steps | 22.41 | 48.16 | 36.00 | 25.13 | 42.68 | 25.92 | 11.58 |
 | The changes above alone | 22.50 | | 35.93 | 25.20 | 42.35 | | |
 
-What is left to try is to carry the ghosts through a resize, and to judge the share of returns against the number of ghosts.
+We blamed the short steps for the second row, and removed them. The third row shows that most of it has another cause, probably the size at which the index's growth happens to stop.
+With other budgets, `shifting` missed 36.52% against 36.56 before (28 MiB), and 35.49 against 35.79 (37 MiB). At 8 MiB, with short steps, three workloads were within 0.8% either way.
+So short steps are neither proved to hurt nor to help. What is left to try is to carry the ghosts through a resize, and to judge the share of returns against the number of ghosts.
 
 **Cheaper eviction.** By profile it takes 12 ns an access with pipelines, whose one-hit reads never become entries, and 34 with tasks, both without saving.
 One thread alone evicts an object in 78 ns, half of them in the index. Finding the slots and noting the ghosts before any lock gained about 5 ns of those, or 1 ns an access at most, which did not pay for its code.
