@@ -6,7 +6,6 @@
 
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
-#include "base/per_thread.hpp"
 
 namespace farheap::client {
 namespace {
@@ -104,9 +103,9 @@ void DirectLink::plan_looks(Instant not_before) {
 // A request is late only if the socket is empty, so the thread's own absence does not count.
 bool DirectLink::look(Instant now, DirectSink& sink) {
   bool answered = false;
+  transport::ReceiveBuffer buffer;
   const std::size_t replies = socket_->receive(
-      per_thread<transport::ReceiveBuffer>(),
-      [&](std::string_view reply) { answered |= on_reply(reply, now, sink); },
+      buffer, [&](std::string_view reply) { answered |= on_reply(reply, now, sink); },
       in_flight_ != 1 || forget_at_ != Instant::max());
   if (replies == 0 && now >= late_at_) {
     give_up(now, sink);
