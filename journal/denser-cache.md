@@ -46,6 +46,7 @@ The limit is 562 MiB: the cap, and 50 for the checker. This is before the change
 `PagePool` hands out its first free page, so its last chunks fall idle and go back to the kernel. Under a cgroup that is tried every 50 ms.
 `malloc` fell from 37 MiB to 12. Just after the load, the budget was 393 to 399 MiB, against 388 to 393. Once the 20 s that it waits to grow were over, it was 406, against 391.
 With tasks flat out, the three tens of seconds then missed 19.7, 18.5 and 18.4%, and the last two 18.7 and 18.6% before. The new run was faster, which also warms the cache sooner.
+Those runs pooled the 8 KiB pages too, which an outbox uses under a budget of about 330 MiB. They are back in `malloc`: with `mlockall` and a budget of 128 MiB, the pool cost 3 MiB more, probably because `malloc` had that much free.
 `malloc_trim` was not tried: it locks the program's own arenas.
 
 **Shorter steps.** We timed every step of eviction, and every move of an index's partition, at 12 M/s.

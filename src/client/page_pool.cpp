@@ -42,7 +42,7 @@ void* PagePool::take() {
 
 void* PagePool::add_chunk() {
   Mapping memory(kPagesInChunk * stride_bytes_, Mapping::Pages::kSmall);
-  memory.keep_on_fork();  // A child may give back pages that it inherits.
+  memory.keep_on_fork();  // As with `malloc`, a child can read what it inherits.
   const std::size_t chunk = chunk_count_++;
   if (chunk >= kMostChunks) return take();
   chunks_[chunk].memory = std::move(memory);
@@ -61,7 +61,12 @@ void PagePool::give_back(void* page) {
   std::size_t number = 0;
   std::memcpy(&number, header, sizeof number);
   if (number == kFromNew) return operator delete(header);
-  free_[number / kPagesInChunk] |= only_bit(number % kPagesInChunk);
+  const std::size_t chunk = number / kPagesInChunk;
+  const std::size_t index = number % kPagesInChunk;
+  if (const char* begin = chunks_[chunk].memory.data();
+      begin != nullptr && header == begin + (index * stride_bytes_)) {
+    free_[chunk] |= only_bit(index);
+  }
 }
 
 bool PagePool::release_idle_chunk(Instant now) {

@@ -25,6 +25,7 @@ class PagePool {
 
   /// It is aligned as by `new`.
   void* take();
+  /// It leaves a page of another pool alone, such as one that the child of a `fork()` inherits.
   void give_back(void* page);
   /// Gives the kernel one chunk that earlier calls have seen unused for `kLongestIdleTime`. False
   /// if there was none.

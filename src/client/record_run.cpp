@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "base/fork.hpp"
 #include "base/mapping.hpp"
+#include "base/spin_lock.hpp"
 #include "base/units.hpp"
 #include "client/page_pool.hpp"
 
@@ -18,6 +21,7 @@ constexpr std::size_t kRunPageBytes = 8 * kKiB;
 constexpr std::size_t kFirstRunPageBytes = 512;
 /// A larger record gets a buffer to itself.
 constexpr std::size_t kMostPagedRecordBytes = 256 * kKiB;
+constexpr std::size_t kMostSpareBytes = 8 * kMiB;
 /// To keep a record in one piece, a writer leaves at most this share of a page empty.
 constexpr std::size_t kPageBytesPerSkippedByte = 8;
 
@@ -30,55 +34,68 @@ std::shared_ptr<char> new_bytes(std::size_t bytes) {
   return {new char[bytes], [](const char* held) { delete[] held; }};
 }
 
-/// Room for the count of a page's owners.
-constexpr std::size_t kOwnerCountBytes = 48;
-
+/// A steady writer touches no fresh memory, and gets the blocks that were used last. A thread that
+/// finds another here uses `malloc`, since that one may have lost its core.
 template <std::size_t kBytes>
-PagePool& pool_of() {
-  struct Sized : PagePool {
-    Sized() : PagePool(kOwnerCountBytes + kBytes) {}
-  };
-  return per_process<Sized>();
-}
+class SpareBlocks {
+ public:
+  void* take() {
+    if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != 0) {
+      return spare_[--count_];
+    }
+    return operator new(kBytes);
+  }
+  void give_back(void* block) {
+    if (const std::unique_lock lock(lock_, std::try_to_lock); lock && count_ != spare_.size()) {
+      spare_[count_++] = block;
+      return;
+    }
+    operator delete(block);
+  }
 
-/// A page and the count of its owners lie in one of the pool's.
-template <class T, std::size_t kBytes>
+ private:
+  SpinLock lock_;
+  std::size_t count_ = 0;
+  std::array<void*, kMostSpareBytes / kBytes> spare_{};
+};
+
+/// Only a large outbox has these, and its bursts are worth giving back. A small one does better in
+/// what `malloc` has free. See journal/denser-cache.md.
+struct LargePages : PagePool {
+  static constexpr std::size_t kBytes = RunWriter::kLargePageBytes + 48;
+  LargePages() : PagePool(kBytes) {}
+};
+
+/// A page and the count of its owners lie in one block.
+template <class T>
 struct PageAllocator {
   using value_type = T;
-  template <class Other>
-  struct rebind {  // NOLINT(*-identifier-naming)
-    using other = PageAllocator<Other, kBytes>;
-  };
 
   PageAllocator() = default;
   template <class Other>
-  PageAllocator(const PageAllocator<Other, kBytes>& other)  // NOLINT(*-explicit-*)
-      : pool(other.pool) {}
+  PageAllocator(const PageAllocator<Other>& /*other*/) {}  // NOLINT(*-explicit-*)
   bool operator==(const PageAllocator&) const = default;
 
-  T* allocate(std::size_t /*one*/) {
-    static_assert(sizeof(T) <= kOwnerCountBytes + kBytes);
-    return static_cast<T*>(pool->take());
+  static auto& source() {
+    static_assert(sizeof(T) <= LargePages::kBytes);
+    constexpr bool kIsLarge = sizeof(T) >= RunWriter::kLargePageBytes;
+    return per_process<std::conditional_t<kIsLarge, LargePages, SpareBlocks<sizeof(T)>>>();
   }
-  void deallocate(T* block, std::size_t /*one*/) { pool->give_back(block); }
-
-  PagePool* pool = &pool_of<kBytes>();
+  T* allocate(std::size_t /*one*/) { return static_cast<T*>(source().take()); }
+  void deallocate(T* block, std::size_t /*one*/) { source().give_back(block); }
 };
 
 template <std::size_t kBytes>
 std::shared_ptr<char> new_page() {
   using Page = std::array<char, kBytes>;
-  auto page = std::allocate_shared_for_overwrite<Page>(PageAllocator<Page, kBytes>());
+  auto page = std::allocate_shared_for_overwrite<Page>(PageAllocator<Page>());
   char* const bytes = page->data();
   return {std::move(page), bytes};
 }
 
 }  // namespace
 
-bool release_idle_pages(Instant now) {
-  return pool_of<RunWriter::kLargePageBytes>().release_idle_chunk(now) ||
-         pool_of<kRunPageBytes>().release_idle_chunk(now);
-}
+bool release_idle_pages(Instant now) { return per_process<LargePages>().release_idle_chunk(now); }
 
 void RunWriter::add(const protocol::WriteRecord& record, std::uint64_t charged_bytes) {
   if (char* const place = try_reserve(record.encoded_bytes(), charged_bytes)) {

@@ -55,6 +55,13 @@ TEST_F(PagePoolTest, WhatABurstTookGoesBackOnceItHasBeenIdle) {
   EXPECT_EQ(take(burst.size()), burst);
 }
 
+TEST_F(PagePoolTest, AnotherPoolsPageFreesNoneOfItsOwn) {
+  const std::vector<char*> own = take(1);
+  PagePool parents(kPageBytes);
+  pool_.give_back(parents.take());
+  EXPECT_NE(take(1), own);
+}
+
 TEST_F(PagePoolTest, ItHasAnyNumberOfPages) {
   const std::vector<char*> pages = take(20'000);
   EXPECT_EQ(std::set(pages.begin(), pages.end()).size(), pages.size());
