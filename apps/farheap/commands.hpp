@@ -76,6 +76,8 @@ int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
 int list_roots(const Access& access, const HeapName& name);
 int get_value(const Access& access, const HeapName& name, const GetOptions& options);
+int publish_heap(const Access& access, const HeapName& name, const std::string& public_name);
+int list_readers(const Access& access, const HeapName& name);
 int release_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
 int adopt_heap(const Access& access, const HeapName& name, const AdoptionOptions& options);

@@ -35,10 +35,12 @@ std::string heap_table(const Json& heaps) {
   Table table{{"TENANT", "HEAP", "ID", "SIZE", "SERVERS", "STATE", "OWNER"}};
   for (const Json& heap : heaps) {
     const bool away = !heap["owner"].is_null() && heap["owner_connected"] == false;
+    const std::string users = heap.contains("version")
+                                  ? fmt::format("({} readers)", text_of(heap["reader_count"]))
+                                  : text_of(heap["owner"]) + (away ? " (not connected)" : "");
     table.push_back({text_of(heap["tenant"]), text_of(heap["name"]), text_of(heap["id"]),
                      size_of(heap["used_bytes"]), text_of(heap["server_count"]),
-                     state_of(heap) + (heap.value("on_disk", false) ? ", on disk" : ""),
-                     text_of(heap["owner"]) + (away ? " (not connected)" : "")});
+                     state_of(heap) + (heap.value("on_disk", false) ? ", on disk" : ""), users});
   }
   return format_table(table);
 }

@@ -311,6 +311,15 @@ class Program {
     add_heap_name(operator_command(parent, "accept-loss", "Give up a heap's lost shards for good",
                                    [this] { return accept_loss(access_, heap_); }));
 
+    CLI::App& publisher =
+        operator_command(parent, "publish", "Close a heap for ever, as the next version of a name",
+                         [this] { return publish_heap(access_, heap_, clone_name_); });
+    add_heap_name(publisher);
+    publisher.add_option("name", clone_name_, "The name that readers open")->required();
+    add_heap_name(operator_command(parent, "readers",
+                                   "List a published name's versions, and who reads each",
+                                   [this] { return list_readers(access_, heap_); }));
+
     CLI::App& cloner =
         operator_command(parent, "clone", "Copy a heap at one instant, while it serves",
                          [this] { return clone_heap(access_, heap_, clone_name_, copy_rate_); });

@@ -29,7 +29,7 @@ int upgrade_heaps(const Access& access, const std::optional<HeapName>& only) {
   Json results = Json::array();
   int status = kExitOk;
   for (const Json& heap : heaps) {
-    if (protocol::is_unfinished_name(get_name(heap, "name"))) continue;
+    if (protocol::is_unfinished_name(get_name(heap, "name")) || heap.contains("version")) continue;
     const std::string tenant = heap["tenant"];
     Json error;
     try {

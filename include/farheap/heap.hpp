@@ -1,4 +1,5 @@
-// A named heap in the pool, which one process owns at a time.
+// A named heap in the pool, which one process owns at a time, or which is published for many to
+// read.
 //
 // Every call is thread-safe. Once `close()` or `destroy()` has ended the heap, other threads' calls
 // throw `UsageError`, and their guards stay valid. errors.hpp lists what calls may throw.
@@ -83,6 +84,15 @@ class Heap {
   /// Throws `HeapInUse` unless the last owner has closed the heap, or is known to have ended. After
   /// `OutcomeUnknown`, that owner may have been fenced, as the options allowed.
   static Heap open(std::string_view name, const HeapOptions& options = {});
+  /// Opens the current version of what `publish` has given that name, or throws `NotFound`. Any
+  /// number of processes may. The version never changes, and a write throws `UsageError`. Of the
+  /// options, only `pool`, `key_file`, `timeout` and `runtime` count.
+  static Heap open_published(std::string_view name, const HeapOptions& options = {});
+  /// Opens the current version beside this one, or gives nothing if this is it. It asks the pool,
+  /// and works after `Fenced` too.
+  std::optional<Heap> open_newer() const;
+  /// Counts from one. Zero unless the heap was opened as a published one.
+  std::uint64_t version() const;
 
   Heap(Heap&& other) noexcept;
   Heap& operator=(Heap&& other) noexcept;
@@ -200,6 +210,10 @@ class Heap {
   /// heap stays open. If an owning pointer or an unstored field still owns one of its objects, it
   /// closes and then throws `Error`, since that object stays allocated.
   void close();
+  /// Closes the heap for ever as the next version of `name`, with no copy, and returns that
+  /// version's number. The heap's own name is then free. If it throws, the heap keeps its name,
+  /// unless that is `OutcomeUnknown`, and it is either still open, or saved and closed.
+  std::uint64_t publish(std::string_view name);
   /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and
   /// may still exist.
   void destroy();

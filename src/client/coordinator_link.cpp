@@ -109,6 +109,7 @@ void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
   }
   failures_ = 0;
   timeouts_ = 0;
+  leaders_release_ = reply.release;
   if (reply.verdict == Verdict::kRetry && reply.request != heartbeat_) trouble_ = reply.message;
   if (reply.verdict == Verdict::kRetry && found->second.insistent) {
     found->second.sent = false;
@@ -197,15 +198,17 @@ Instant CoordinatorLink::dial_at() const {
 }
 
 void CoordinatorLink::advance() {
-  watch_if_needed();
-  beat_if_idle();
+  if (!context_.only_reads) {
+    watch_if_needed();
+    beat_if_idle();
+  }
   const Duration limit = patience();
   const bool overdue = std::ranges::any_of(pending_, [&](const auto& entry) {
     return entry.second.sent && context_.due(entry.second.when + limit);
   });
   if (overdue) {
     ++timeouts_;
-    if (context_.record.heap != 0)
+    if (context_.record.heap != 0 && !context_.only_reads)
       context_.send(link_, protocol::encode_control(protocol::Farewell{.owner = ownership()}));
     move_on("the coordinator at " + addresses_[address_] + " does not answer");
   }

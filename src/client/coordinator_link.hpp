@@ -30,17 +30,17 @@ class CoordinatorLink {
   /// Repeats the request through `kRetry` too.
   template <class Request>
   void insist(Request request, OnReply on_reply) {
-    request.request = ++last_request_;
-    pending_[last_request_] = {protocol::encode_control(request), std::move(on_reply), true};
+    submit(std::move(request), std::move(on_reply), /*is_insistent=*/true);
   }
 
   /// Passes `kRetry` on.
   template <class Request>
   void ask(Request request, OnReply on_reply) {
-    insist(std::move(request), std::move(on_reply));
-    pending_[last_request_].insistent = false;
+    submit(std::move(request), std::move(on_reply), /*is_insistent=*/false);
   }
 
+  /// As of the last answer.
+  Release leaders_release() const { return leaders_release_; }
   protocol::Ownership ownership() const;
   /// The error for a request that timed out. It says why the last attempt got nowhere.
   std::exception_ptr unavailable(const std::string& what) const;
@@ -67,6 +67,19 @@ class CoordinatorLink {
     Instant when;  // It was sent, or may be.
   };
 
+  template <class Request>
+  void submit(Request request, OnReply on_reply, bool is_insistent) {
+    // A reader reports no server. Where an owner would, it only asks whether the record has
+    // changed.
+    if (requires { request.owner; } && context_.only_reads) {
+      context_.record_is_stale = true;
+      return on_reply({});
+    }
+    request.request = ++last_request_;
+    pending_[last_request_] = {protocol::encode_control(request), std::move(on_reply),
+                               is_insistent};
+  }
+
   void on_reply(const protocol::HeapReply& reply);
   void note_refusal(const LinkEnd& end);
   void heed_handover_notice();
@@ -91,6 +104,7 @@ class CoordinatorLink {
   unsigned failures_ = 0;  // Since a leader last answered, as is the next.
   unsigned timeouts_ = 0;
   std::string trouble_;
+  Release leaders_release_ = kThisRelease;
 
   // Until a coordinator has accepted this client, a refusal may be the fault of either.
   bool accepted_ = false;

@@ -30,6 +30,7 @@ class PostingSession final : public HeapSession {
         heap_(driver_->core().record().heap),
         shard_count_(static_cast<std::uint32_t>(driver_->core().record().shards.size())),
         succession_(Succession::in(driver_->core().record())),
+        version_(driver_->core().version()),
         was_handed_over_(driver_->core().was_handed_over()) {}
   PostingSession(const PostingSession&) = delete;
   PostingSession& operator=(const PostingSession&) = delete;
@@ -41,6 +42,7 @@ class PostingSession final : public HeapSession {
   std::uint32_t shard_count() const override { return shard_count_; }
   Succession succession() const override { return succession_; }
   bool was_handed_over() const override { return was_handed_over_; }
+  std::uint64_t version() const override { return version_; }
   std::uint64_t record_epoch() const override { return driver_->core().record_epoch(); }
   bool is_leaderless() const override { return driver_->core().is_leaderless(); }
 
@@ -141,6 +143,10 @@ class PostingSession final : public HeapSession {
   void drop_and_close(std::vector<ContainerId> containers, Done done) override {
     call(&SessionCore::drop_and_close, std::move(containers), std::move(done));
   }
+  void publish(std::vector<ContainerId> garbage, std::string name,
+               Reply<std::uint64_t> reply) override {
+    call(&SessionCore::publish, std::move(garbage), std::move(name), std::move(reply));
+  }
   void let_go(std::exception_ptr reason, Done done) override {
     end(false, std::move(done), std::move(reason));
   }
@@ -172,6 +178,7 @@ class PostingSession final : public HeapSession {
   protocol::HeapId heap_;
   std::uint32_t shard_count_;
   Succession succession_;
+  std::uint64_t version_;
   bool was_handed_over_;
   HasGaps has_gaps_;
   std::exception_ptr loss_;
@@ -200,7 +207,8 @@ CoreOptions to_core_options(const SessionOptions& options, std::uint64_t token, 
           .timeout = options.timeout,
           .manner = {options.wait_for_owner, options.ask_for_handover,
                      options.replace_silent_owner_after, has_ended_here},
-          .hands_over = options.is_keeper};
+          .hands_over = options.is_keeper,
+          .reads_other_than = options.reads_other_than};
 }
 
 }  // namespace

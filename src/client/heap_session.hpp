@@ -61,6 +61,9 @@ struct SessionOptions {
   /// The caller is a keeper (see protocol/owner_label.hpp), and heeds requests for a handover.
   bool is_keeper = false;
   Duration timeout = std::chrono::seconds(30);
+  /// Opens the current version that is published under the name, to read it. That fails with
+  /// `HeapInUse` if it is this heap.
+  std::optional<protocol::HeapId> reads_other_than;
   /// Called before the open completes, and whenever the copies to read from change.
   std::function<void(const ReadRoutes&)> on_routes;
 };
@@ -145,6 +148,8 @@ class HeapSession {
   virtual Succession succession() const = 0;
   /// Whether the last owner was handing the heap over while this one opened it.
   virtual bool was_handed_over() const = 0;
+  /// Zero unless it reads a published heap.
+  virtual std::uint64_t version() const = 0;
   /// Of the newest record that this owner follows.
   virtual std::uint64_t record_epoch() const = 0;
   virtual bool is_leaderless() const = 0;
@@ -222,6 +227,10 @@ class HeapSession {
   virtual void destroy(Done done) = 0;
   /// As `close`, but it first tries for a few seconds to drop the containers.
   virtual void drop_and_close(std::vector<protocol::ContainerId> containers, Done done) = 0;
+  /// As that, but the heap becomes the next version of the name, whose number is the reply. The
+  /// session ends even if it fails.
+  virtual void publish(std::vector<protocol::ContainerId> garbage, std::string name,
+                       Reply<std::uint64_t> reply) = 0;
   /// As `close`, but requests fail with `reason`.
   virtual void let_go(std::exception_ptr reason, Done done) = 0;
 };

@@ -1,5 +1,8 @@
 #include "client/pool_access.hpp"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/system_error.hpp"
@@ -47,6 +50,12 @@ void check_heap_name(std::string_view name) {
   if (name.empty() || name.size() > protocol::kMaxNameBytes) {
     throw InvalidArgument("a heap's name must have 1 to 255 bytes");
   }
+}
+
+void check_public_name(std::string_view name) {
+  check_heap_name(name);
+  if (std::ranges::any_of(name, absl::ascii_iscntrl))
+    throw InvalidArgument("a heap's name must have no control characters");
 }
 
 Duration checked_timeout(std::chrono::milliseconds timeout) {

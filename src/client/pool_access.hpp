@@ -17,6 +17,8 @@ ProgramKey load_credentials(const std::string& key_file);
 /// These three throw `InvalidArgument`.
 std::vector<std::string> coordinators_in(const std::string& pool);
 void check_heap_name(std::string_view name);
+/// The same, but it also refuses reserved names.
+void check_public_name(std::string_view name);
 Duration checked_timeout(std::chrono::milliseconds timeout);
 /// The same for an option that may be zero.
 Duration checked_duration(std::string_view option, std::chrono::milliseconds time);

@@ -68,7 +68,7 @@ void Replicator::start(ShardIndex shard) {
 }
 
 protocol::Version Replicator::watermark(ShardIndex shard) const {
-  if (!streams_[shard].flowing()) return {};
+  if (!streams_[shard].flowing() || context_.only_reads) return {};
   return {context_.record.owner_epoch, streams_[shard].saved_number()};
 }
 

@@ -18,6 +18,10 @@ void SessionContext::heed(const protocol::SaveNotice& other) {
 }
 
 void SessionContext::fence() {
+  if (only_reads) {
+    return fail(make_error<Fenced>("heap '" + record.name +
+                                   "' has been removed; open the current version instead"));
+  }
   fail(make_error<Fenced>("heap '" + record.name +
                           "' was taken over by another process, or removed; stop using this "
                           "handle, and open the heap again if it is still wanted"));

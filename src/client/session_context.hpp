@@ -105,6 +105,8 @@ struct SessionContext {
   std::atomic<protocol::Epoch> record_epoch{0};
   /// Whether no leader has been heard lately. For any thread.
   std::atomic<bool> is_leaderless{false};
+  /// It is one of a published heap's readers, and no owner.
+  bool only_reads = false;
   bool record_is_stale = false;
   bool credit_recalled = false;
   /// Whether this owner can hand its heap over, and whether it has just been asked to.

@@ -37,8 +37,17 @@ SessionCore::SessionCore(SessionIo& io, CoreOptions options, Instant now, Done o
   context_.now = now;
   context_.record.name = options.open.name;
   context_.hands_over = options.hands_over;
-  opening_.emplace(context_, coordinator_, std::move(options.open), options.manner,
-                   [this](const protocol::HeapReply& reply) { on_open_reply(reply); });
+  context_.only_reads = options.reads_other_than.has_value();
+  const auto decided = [this](const protocol::HeapReply& reply) { on_open_reply(reply); };
+  if (options.reads_other_than) {
+    lease_.emplace(context_, coordinator_,
+                   protocol::OpenPublished{.name = options.open.name,
+                                           .reader = {options.open.token, options.open.label},
+                                           .other_than = *options.reads_other_than},
+                   decided);
+  } else {
+    opening_.emplace(context_, coordinator_, std::move(options.open), options.manner, decided);
+  }
 }
 
 void SessionCore::on_frame(LinkId link, std::string_view frame) {
@@ -84,6 +93,7 @@ void SessionCore::on_record(const protocol::HeapRecord& record) {
 }
 
 void SessionCore::adopt(const protocol::HeapRecord& record) {
+  if (lease_) return adopt_as_reader(record);
   context_.record = record;
   links_.follow_record();
   credit_.follow_record();
@@ -111,6 +121,8 @@ void SessionCore::publish_routes() {
       if (found == routes.servers.end() || route.count == route.servers.size()) continue;
       route.servers.at(route.count++) = static_cast<std::uint32_t>(found - routes.servers.begin());
     }
+    if (lease_ && lease_->prefers_second_copies() && route.count > 1)
+      std::swap(route.servers[0], route.servers[1]);
   }
   context_.io.publish(routes);
 }
@@ -118,14 +130,15 @@ void SessionCore::publish_routes() {
 Instant SessionCore::advance() {
   context_.wake = Instant::max();
   if (stage_ == Stage::kOpening || stage_ == Stage::kOpen) {
-    if (!context_.failure) work();
+    if (!context_.failure) lease_ ? work_as_reader(*lease_) : work();
     if (after_last_drops_) check_last_drops();
   }
   if (stage_ == Stage::kClosing) {
     check_close();
   } else if (stage_ != Stage::kEnded) {
     if (context_.failure)
-      end(stage_ == Stage::kOpening ? opening_->explain(context_.failure) : context_.failure);
+      end(stage_ == Stage::kOpening && opening_ ? opening_->explain(context_.failure)
+                                                : context_.failure);
   }
   return ended() ? Instant::max() : context_.wake;
 }
@@ -187,14 +200,18 @@ void SessionCore::check_open() {
             protocol::readable_members(record.shards[index]).empty();
   }
   if (ready && lifelines_.are_settled()) {
-    stage_ = Stage::kOpen;
-    context_.opening = false;
-    std::exchange(stage_done_, nullptr)(nullptr);
+    finish_opening();
   } else if (context_.has_passed(opening_->deadline())) {
     const std::string what = "cannot open heap '" + record.name + "'";
     context_.fail(record.heap != 0 && !ready ? links_.unavailable(what)
                                              : coordinator_.unavailable(what));
   }
+}
+
+void SessionCore::finish_opening() {
+  stage_ = Stage::kOpen;
+  context_.opening = false;
+  std::exchange(stage_done_, nullptr)(nullptr);
 }
 
 void SessionCore::close(bool destroy, Done done, const std::exception_ptr& reason) {
@@ -203,16 +220,28 @@ void SessionCore::close(bool destroy, Done done, const std::exception_ptr& reaso
     done(destroy ? context_.failure : nullptr);
     return;
   }
-  replicator_.send_watermarks();
-  save_notifier_.close();
-  credit_.return_all();
+  begin_closing(std::move(done), reason);
+  ask_to_close(destroy);
+}
+
+void SessionCore::begin_closing(Done done, const std::exception_ptr& reason) {
+  if (!lease_) {
+    replicator_.send_watermarks();
+    save_notifier_.close();
+    credit_.return_all();
+  }
   context_.fail(reason ? reason : closed_error());
   fail_requests();
   stage_ = Stage::kClosing;
   stage_done_ = std::move(done);
+  coordinator_.forget_requests();
+}
+
+void SessionCore::ask_to_close(bool destroy) {
   destroying_ = destroy;
   close_deadline_ = destroy ? context_.deadline() : context_.deadline(kClosePatience);
-  coordinator_.forget_requests();
+  if (lease_)
+    return lease_->end([this](const auto&) { end(destroying_ ? read_only_error() : nullptr); });
   coordinator_.insist(
       protocol::CloseHeap{.owner = coordinator_.ownership(), .destroy = destroy},
       [this](const protocol::HeapReply& reply) { end(destroying_ ? error_in(reply) : nullptr); });
@@ -224,6 +253,10 @@ std::exception_ptr SessionCore::closed_error() const {
 
 void SessionCore::drop_and_close(const std::vector<ContainerId>& containers, Done done) {
   if (containers.empty() || context_.failure) return close(false, std::move(done));
+  drop_before_closing(containers, std::move(done));
+}
+
+void SessionCore::drop_before_closing(const std::vector<ContainerId>& containers, Done done) {
   after_last_drops_ = std::move(done);
   requests_.fail_all(closed_error());  // No read may find a container emptied.
   close_deadline_ = context_.deadline(kLastDropsPatience);
@@ -233,6 +266,7 @@ void SessionCore::drop_and_close(const std::vector<ContainerId>& containers, Don
 }
 
 void SessionCore::check_last_drops() {
+  if (publish_as_) return publish_when_saved();
   if (last_drops_left_ == 0 || context_.failure || context_.has_passed(close_deadline_))
     close(false, std::exchange(after_last_drops_, nullptr));
 }
@@ -240,6 +274,8 @@ void SessionCore::check_last_drops() {
 void SessionCore::check_close() {
   if (!context_.has_passed(close_deadline_)) {
     coordinator_.advance();
+  } else if (publish_as_) {
+    end(unanswered_publication());
   } else if (destroying_) {
     end(coordinator_.unavailable("cannot destroy heap '" + context_.record.name + "'"));
   } else {
@@ -274,18 +310,19 @@ void SessionCore::end(const std::exception_ptr& error) {
 
 void SessionCore::charge(protocol::ShardIndex shard, std::uint64_t bytes, Done done,
                          ChargeName name) {
-  if (admit(done)) credit_.charge(shard, bytes, std::move(done), name);
+  if (admit_change(done)) credit_.charge(shard, bytes, std::move(done), name);
 }
 
 void SessionCore::pledge(const std::vector<std::uint64_t>& bytes, Done heard) {
-  if (admit(heard)) credit_.pledge(bytes, std::move(heard));
+  if (admit_change(heard)) credit_.pledge(bytes, std::move(heard));
 }
 
 void SessionCore::cover(bool may_wait, Reply<bool> reply) {
-  if (admit(reply, false)) credit_.cover(may_wait, std::move(reply));
+  if (admit_change(reply, false)) credit_.cover(may_wait, std::move(reply));
 }
 
 void SessionCore::return_unused_credit(Done heard) {
+  if (lease_) return heard(nullptr);
   if (admit(heard)) credit_.return_unused(std::move(heard));
 }
 
@@ -296,11 +333,11 @@ void SessionCore::settle(const std::vector<std::uint64_t>& bytes) {
 }
 
 void SessionCore::write(WriteBatch batch, Done saved) {
-  if (admit(saved)) replicator_.write(std::move(batch), std::move(saved));
+  if (admit_change(saved)) replicator_.write(std::move(batch), std::move(saved));
 }
 
 void SessionCore::drop(ContainerId container, Done saved, bool counts_losses) {
-  if (admit(saved)) dropper_.drop(container, std::move(saved), counts_losses);
+  if (admit_change(saved)) dropper_.drop(container, std::move(saved), counts_losses);
 }
 
 void SessionCore::read(ContainerId container, std::string key, StreamReader::ValueReply reply,

@@ -15,6 +15,7 @@
 #include "client/leveller.hpp"
 #include "client/lifelines.hpp"
 #include "client/opening.hpp"
+#include "client/reader_lease.hpp"
 #include "client/save_notifier.hpp"
 #include "client/stream_reader.hpp"
 #include "client/upload_watch.hpp"
@@ -29,6 +30,8 @@ struct CoreOptions {
   std::function<void()> on_low_credit;
   Opening::Manner manner;
   bool hands_over = false;
+  /// Reads the current version that is published under the name, unless it is this heap.
+  std::optional<protocol::HeapId> reads_other_than;
 };
 
 class SessionCore {
@@ -48,7 +51,8 @@ class SessionCore {
 
   // The rest is for a session that has opened.
   const protocol::HeapRecord& record() const { return context_.record; }
-  bool was_handed_over() const { return opening_->was_heeded(); }
+  bool was_handed_over() const { return opening_ && opening_->was_heeded(); }
+  std::uint64_t version() const { return version_; }
   /// These six are thread-safe.
   protocol::Epoch record_epoch() const { return context_.record_epoch; }
   bool is_leaderless() const { return context_.is_leaderless; }
@@ -84,6 +88,8 @@ class SessionCore {
   void close(bool destroy, Done done, const std::exception_ptr& reason = nullptr);
   /// Closes once the containers have been dropped, or that has taken too long.
   void drop_and_close(const std::vector<protocol::ContainerId>& containers, Done done);
+  void publish(const std::vector<protocol::ContainerId>& garbage, std::string name,
+               Reply<std::uint64_t> reply);
 
  private:
   enum class Stage : std::uint8_t { kOpening, kOpen, kClosing, kEnded };
@@ -97,17 +103,37 @@ class SessionCore {
   void run_due_callbacks();
   void show_life_to_servers();
   void check_open();
+  void finish_opening();
+  void drop_before_closing(const std::vector<protocol::ContainerId>& containers, Done done);
   void check_last_drops();
+  void begin_closing(Done done, const std::exception_ptr& reason);
+  void ask_to_close(bool destroy);
   void check_close();
   std::exception_ptr closed_error() const;
   void fail_requests();
   void end(const std::exception_ptr& error);
+
+  // In session_published.cpp.
+  bool is_known_to_be_saved() const;
+  void publish_when_saved();
+  void ask_to_publish();
+  std::exception_ptr unanswered_publication() const;
+  void adopt_as_reader(const protocol::HeapRecord& record);
+  void work_as_reader(ReaderLease& lease);
+  std::exception_ptr read_only_error() const;
 
   /// False, after calling back with the reason, if the session takes no more requests.
   template <class Callback, class... Result>
   bool admit(const Callback& callback, Result... nothing) {
     if (!context_.failure && !after_last_drops_) return true;
     callback(context_.failure ? context_.failure : closed_error(), std::move(nothing)...);
+    return false;
+  }
+  /// The same for what only an owner may do.
+  template <class Callback, class... Result>
+  bool admit_change(const Callback& callback, Result... nothing) {
+    if (!context_.only_reads) return admit(callback, std::move(nothing)...);
+    callback(read_only_error(), std::move(nothing)...);
     return false;
   }
 
@@ -124,7 +150,9 @@ class SessionCore {
   IdleWitness idle_witness_{context_, coordinator_, replicator_};
   ShardRequests requests_;
   StreamReader reader_;
+  /// An owner has the first, and a reader the second.
   std::optional<Opening> opening_;
+  std::optional<ReaderLease> lease_;
 
   Stage stage_ = Stage::kOpening;
   Done stage_done_;  // Of the open, and later of the close.
@@ -138,6 +166,10 @@ class SessionCore {
   Instant close_deadline_;
   Instant show_life_at_;
   bool destroying_ = false;
+  std::optional<std::string> publish_as_;  // Until the leader has answered.
+  std::exception_ptr publication_error_;
+  std::uint64_t version_ = 0;
+  Instant reach_shards_by_;
 };
 
 }  // namespace farheap::client

@@ -239,6 +239,7 @@ void ShardRequests::ask_filling_members(const std::shared_ptr<Progress>& progres
 }
 
 bool ShardRequests::holds_epoch(ServerId server, protocol::ShardIndex shard) {
+  if (context_.only_reads) return true;  // No epoch has brought a write.
   const protocol::Epoch epoch = context_.record.shards[shard].epoch;
   const std::pair name(shard, server);
   if (const auto known = epoch_checks_.find(name);

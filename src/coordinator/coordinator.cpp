@@ -410,6 +410,7 @@ void Coordinator::tick(Instant now) {
   }
   if (!leader_) return;
   roll_call_.tick(leader_->pool());
+  leader_->pool().readers.tick(now, leader_->pool().standstill.empty() && !refusal());
   if (now >= rests_until_) leader_->tick();
   if (auto counts = leader_->pool().sync_counts.take_changed())
     election_.store_sync_counts(std::move(*counts));

@@ -6,6 +6,7 @@
 #include "coordinator/heaps/clones.hpp"
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/heaps/ownership.hpp"
+#include "coordinator/heaps/versions.hpp"
 #include "coordinator/recovery/recovery.hpp"
 #include "protocol/owner_label.hpp"
 
@@ -112,6 +113,8 @@ void Leader::from_client(LinkId link, const std::string& tenant,
           this->serve(link, tenant, request);
         } else if constexpr (requires { serve_reader(pool_, link, tenant, request); }) {
           serve_reader(pool_, link, tenant, request);
+        } else if constexpr (requires { serve_versions(pool_, link, tenant, request); }) {
+          serve_versions(pool_, link, tenant, request);
         }
       },
       message);
@@ -151,6 +154,7 @@ void Leader::tick() {
   for (const Heap* heap : owner_ends_.store())
     allowances_.note_owners_end(*heap, heap->record.owner_epoch);
   if (remove_abandoned_imports(pool_)) allowances_.note_removal();
+  if (remove_unread_versions(pool_)) allowances_.note_removal();
   // Copies that have gone may still be counted as about to go, or as a repair's head start.
   if (allowances_.is_about_to_count_drops()) repairer_.recount_transfers();
   allowances_.tick();

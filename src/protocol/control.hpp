@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "protocol/client_control.hpp"
+#include "protocol/published_heap.hpp"
 #include "protocol/restart.hpp"
 #include "protocol/server_control.hpp"
 
@@ -25,14 +26,13 @@ struct PeerIsTooOld {
   FARHEAP_MESSAGE(45)
 };
 
-using ControlMessage =
-    std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
-                 Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
-                 OperatorCall, OperatorReply, Roll, ReportSlow, LoadReport, ReportBadPath, SetAside,
-                 SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
-                 TrafficReport, HandingOver, RefuseServer, RequestHandover, HandoverNotice,
-                 RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, DiskProbe,
-                 DiskProbeAnswer, PeerIsTooOld, UnknownMessage>;
+using ControlMessage = std::variant<
+    Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap, Watch,
+    ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing, OperatorCall, OperatorReply,
+    Roll, ReportSlow, LoadReport, ReportBadPath, SetAside, SavedNothing, Briefing, WaiveCheck,
+    FindHeap, StillReading, NameHeap, TrafficReport, HandingOver, RefuseServer, RequestHandover,
+    HandoverNotice, RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, DiskProbe,
+    DiskProbeAnswer, PublishHeap, OpenPublished, RenewLease, PeerIsTooOld, UnknownMessage>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.

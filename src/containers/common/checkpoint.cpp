@@ -9,6 +9,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/catalog/lost_keys.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
+#include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
@@ -84,7 +85,7 @@ void Checkpoint::recover_once(Restore restore) {
   std::string summary = stored.bytes.value_or("");
   const bool marked = stored_mark.bytes || stored_mark.is_lost;
   const bool is_new = summary.empty() && !stored.is_lost && !marked;
-  if (summary.empty() && !stored.is_lost) {
+  if (summary.empty() && !stored.is_lost && !unwrap(space_).heap().is_published()) {
     mark();
     put_without_credit(kSummaryKey, summary_bytes_);
   }

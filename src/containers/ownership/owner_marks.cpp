@@ -119,7 +119,7 @@ void OwnerMarks::read_old_marks() {
       const Key key = Stored<Key>::load(mark.key);
       if (is_own_mark(key)) continue;
       in_doubt_.add(key.object);
-      if (key.period == kForGood) continue;
+      if (key.period == kForGood || unwrap(marks_).heap().is_published()) continue;
       save_unpaid_mark({key.object, kForGood});
       marks_.erase(mark.key);
     }

@@ -65,7 +65,8 @@ void ChunkedSequence::open() {
   if (!undo_) undo_ = UndoCopy::left_in(*this);
   undo_pending_ = undo_ != nullptr;
   resume_undo_to_read({});
-  if (!undo_pending_) ledger_->finish_opening();  // It would free the copy.
+  // It would free the copy.
+  if (!undo_pending_ && !unwrap(space()).heap().is_published()) ledger_->finish_opening();
   opened_.store(true, std::memory_order_release);
 }
 

@@ -79,7 +79,8 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
         recount_(unwrap(space).unowned_handle(), checkpoint_, [this] { recount(); }),
         was_rootless_(lacks_root(space)) {
     // The rest of a clear that a crash cut short.
-    if (was_rootless_ && !unwrap(space).is_wholly_resident() && may_have_nodes(space)) {
+    if (was_rootless_ && !unwrap(space).is_wholly_resident() &&
+        !unwrap(space).heap().is_published() && may_have_nodes(space)) {
       unwrap(space).drop();
     }
   }

@@ -9,7 +9,6 @@
 #include "coordinator/heaps/ownership.hpp"
 
 namespace farheap::coordinator {
-namespace {
 
 using protocol::Verdict;
 
@@ -39,8 +38,6 @@ protocol::HeapReply await_servers_of_name(Pool& pool, const Heap& heap) {
   pool.namings.erase(heap.id());
   return {};
 }
-
-}  // namespace
 
 protocol::HeapReply check_new_name(Pool& pool, const std::string& tenant, const std::string& name) {
   if (!valid_name(name)) {

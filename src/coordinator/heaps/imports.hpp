@@ -1,7 +1,7 @@
 // Heaps that an import or a clone is filling.
 //
-// Until it is whole, such a heap has a name that no program could have chosen. Those are the only
-// heaps that the pool removes by itself, which it does when their owner has gone.
+// Until it is whole, such a heap has a name that no program could have chosen. The pool removes it
+// when its owner has gone.
 #pragma once
 
 #include <string>
@@ -10,6 +10,11 @@
 #include "protocol/unfinished_name.hpp"
 
 namespace farheap::coordinator {
+
+/// Whether a server that holds the heap has shown that its record is not an old one.
+bool is_vouched_for(Pool& pool, const Heap& heap);
+/// `kRetry` until servers hold the name that the heap has just been given.
+protocol::HeapReply await_servers_of_name(Pool& pool, const Heap& heap);
 
 /// Why the tenant cannot have a new heap of that name, or `kOk`.
 protocol::HeapReply check_new_name(Pool& pool, const std::string& tenant, const std::string& name);

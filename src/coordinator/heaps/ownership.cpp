@@ -155,7 +155,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
 }
 
 void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
-  FARHEAP_CHECK(!protocol::is_sealed(heap.record));
+  FARHEAP_CHECK(!protocol::is_sealed(heap.record) && !protocol::is_published(heap.record));
   HeapRecord& record = pool.catalog.edit(heap);
   const Epoch kept_since = protocol::kept_since(record);
   if (heap.owner_link_epoch == record.owner_epoch) heap.deposed_told_at.reset();
@@ -297,6 +297,10 @@ HeapReply check_owner(Pool& pool, const std::string& tenant, const protocol::Own
   const HeapRecord& record = *heap->published;
   if (record.removed) {
     return refusal(Verdict::kFenced, fmt::format("heap '{}' was removed", record.name));
+  }
+  if (protocol::is_published(record)) {
+    return refusal(Verdict::kFenced,
+                   fmt::format("the heap was published as '{}'", protocol::shown_name(record)));
   }
   if (record.owner_epoch > owner.owner_epoch) {
     return refusal(Verdict::kFenced, fmt::format("heap '{}' was taken over by {}", record.name,

@@ -2,9 +2,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "coordinator/heaps/imports.hpp"
+#include "coordinator/heaps/versions.hpp"
 #include "coordinator/operator/json_names.hpp"
 #include "coordinator/operator/operator_call.hpp"
 #include "coordinator/operator/recovery_calls.hpp"
@@ -64,6 +66,42 @@ void OperatorDesk::Call::show_heap() {
   answer_as_leader(body);
 }
 
+void OperatorDesk::Call::list_versions() {
+  wait_for_every_heap();
+  const std::string tenant = arguments_.value("tenant", "default");
+  const std::string name = get_name(arguments_, "heap");
+  Json versions = Json::array();
+  for (const Heap* heap : versions_of(pool_, tenant, name)) {
+    Json readers = Json::array();
+    for (const auto& [token, lease] : pool_.readers.of(heap->id())) {
+      readers.push_back({{"process", lease.label},
+                         {"silent_s", (pool_.now - lease.renewed_at) / std::chrono::seconds(1)}});
+    }
+    versions.push_back(heap_json(pool_, *heap));
+    versions.back()["readers"] = std::move(readers);
+  }
+  if (versions.empty()) {
+    throw Refusal(Verdict::kNotFound,
+                  fmt::format("tenant '{}' has published no heap as '{}'", tenant, name));
+  }
+  answer_as_leader(versions);
+}
+
+void OperatorDesk::Call::require_no_readers(const Heap& heap) const {
+  const std::string name = protocol::shown_name(heap.record);
+  if (const std::size_t readers = pool_.readers.of(heap.id()).size(); readers > 0) {
+    throw Refusal(Verdict::kInUse, fmt::format("heap '{}' has {} readers, which `farheap heap "
+                                               "readers` lists; stop them first, or use --force",
+                                               name, readers));
+  }
+  if (!pool_.readers.knows_all(heap.id(), 2 * protocol::RenewLease::kInterval)) {
+    throw Refusal(Verdict::kInUse,
+                  fmt::format("the leader is new, and has yet to hear who reads heap '{}'; try "
+                              "again in {} s, or use --force",
+                              name, 2 * protocol::RenewLease::kInterval.count()));
+  }
+}
+
 OwnerState OperatorDesk::Call::require_no_answer(Heap& heap) {
   const OwnerState owner = contest_owner(pool_, heap);
   if (owner == OwnerState::kNotYetKnown) wait_for(protocol::HeapReply::asking_owner().message);
@@ -103,7 +141,10 @@ void OperatorDesk::Call::remove_heap() {
                               "cut off; stop that process first, or use --force",
                               heap.record.name, protocol::owner_name(heap.record)));
   }
+  if (!arguments_.value("force", false) && protocol::is_published(heap.record))
+    require_no_readers(heap);
   const Json body = heap_json(pool_, heap);
+  pool_.readers.forget(heap.id());
   resume_outdated_heap(pool_, heap.id());
   pool_.catalog.remove(heap);
   desk_.allowances_.note_removal();

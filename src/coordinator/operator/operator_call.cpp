@@ -35,6 +35,8 @@ void OperatorDesk::Call::run(const std::string& command, const std::string& lead
     list_heaps();
   } else if (command == "heap.show") {
     show_heap();
+  } else if (command == "heap.versions") {
+    list_versions();
   } else if (command == "heap.remove") {
     remove_heap();
   } else if (command == "heap.release") {
@@ -112,7 +114,9 @@ Heap& OperatorDesk::Call::find_heap() {
   }
   const std::string name = get_name(arguments_, "heap");
   const std::string tenant = arguments_.value("tenant", "default");
-  const std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
+  std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
+  if (const auto version = protocol::PublishedName::parse(name); version && heaps.empty())
+    heaps = pool_.catalog.named(tenant, version->stored());
   if (heaps.size() == 1) return *heaps.front();
   if (heaps.size() > 1) {
     throw Refusal(Verdict::kInvalid, fmt::format("several heaps are named '{}'; give an ID", name));

@@ -42,6 +42,8 @@ class OperatorDesk::Call {
   void adopt();
   void list_heaps();
   void show_heap();
+  void list_versions();
+  void require_no_readers(const Heap& heap) const;
   /// Returns `kAbsent` or `kSilent`.
   OwnerState require_no_answer(Heap& heap);
   /// It names the owner, so that a repeat of the call releases no later one.

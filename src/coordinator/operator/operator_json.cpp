@@ -128,7 +128,11 @@ Json heap_json(Pool& pool, const Heap& heap) {
             {"unchecked_shards", counts.unchecked},
             {"moving_shards", counts.moving},
             {"lost_shards", counts.lost}};
-  set_name(json, "name", record.name);
+  set_name(json, "name", protocol::shown_name(record));
+  if (const auto published = protocol::PublishedName::in(record.name)) {
+    json["version"] = published->version;
+    json["reader_count"] = pool.readers.of(heap.id()).size();
+  }
   return json;
 }
 

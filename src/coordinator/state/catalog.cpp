@@ -457,6 +457,7 @@ StoreEntry Catalog::seal(Heap& heap) {
   }
   // No leader could start on a store that held a malformed record.
   FARHEAP_CHECK(well_formed(record));
+  FARHEAP_CHECK(!protocol::is_published(record) || record.owner_token == 0);
   heap.queued = heap.draft = false;
   if (may_be_handed_over(record)) heap.owner_seen_through = record.epoch;
   update_digest(heap);

@@ -17,6 +17,7 @@
 #include "coordinator/state/leftovers.hpp"
 #include "coordinator/state/outdated_heaps.hpp"
 #include "coordinator/state/policy.hpp"
+#include "coordinator/state/reader_leases.hpp"
 #include "coordinator/state/refused_servers.hpp"
 #include "coordinator/state/roster.hpp"
 #include "coordinator/state/size_notes.hpp"
@@ -81,6 +82,7 @@ struct Pool {
   OutdatedHeaps outdated;
   SizeNotes sizes;
   SyncCounts sync_counts;
+  ReaderLeases readers{now};
   /// Whether the servers that are up and staying lie in more than one failure domain.
   bool spans_domains = false;
   /// The most that it may hold, so that it can lose a failure domain. Zero until it has been within

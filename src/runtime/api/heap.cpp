@@ -1,6 +1,7 @@
 #include "farheap/heap.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 
 #include <atomic>
 #include <mutex>
@@ -26,6 +27,7 @@
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/pending.hpp"
 #include "runtime/interface/unseen_failures.hpp"
 #include "runtime/memory/shut_gate.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -137,7 +139,8 @@ void drain_to_close(OpenHeap& heap, runtime::ShutGate& gate) {
                     "write for the heap's timeout; it is still open, and nothing was lost");
 }
 
-void save_and_seal(OpenHeap& heap) {
+// If `last_check` throws, the heap stays open.
+void save_and_seal(OpenHeap& heap, FunctionRef<void()> last_check) {
   runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
   pause_point("close.shut");
   do {
@@ -145,6 +148,7 @@ void save_and_seal(OpenHeap& heap) {
     await_frees(heap, [&] { heap.catalog().finish(); });
     save_writes_and_frees(heap);
     pause_point("close.saved");
+    last_check();
   } while (!gate.try_seal());
 }
 
@@ -196,6 +200,46 @@ bool stays_under_write_guard(const CoreHeap& heap) {
                                       [&] { return !heap.has_write_guard(); });
 }
 
+void start_using(const std::shared_ptr<CoreHeap>& opened) {
+  try {
+    opened->catalog().start();
+    runtime::register_objects(opened->catalog().objects());
+  } catch (...) {
+    opened->close(CoreHeap::Ending::kKeep);
+    throw;
+  }
+  runtime::list_open_heap(opened);
+  runtime::hold_gate_if_exiting(opened);
+}
+
+std::shared_ptr<CoreHeap> open_to_read(std::shared_ptr<runtime::Engine> engine,
+                                       std::string_view name, const HeapOptions& options,
+                                       protocol::HeapId other_than) {
+  const Uncancellable uncancellable;
+  auto opened = make_shared_in_process<CoreHeap>(std::move(engine), name, options,
+                                                 &runtime::Catalog::make, other_than);
+  opened->gate().set_refusal(
+      HeapGate::Keeper::kReadOnly,
+      std::make_exception_ptr(UsageError(fmt::format(
+          "heap \"{}\" is published, and can only be read; publish a new version instead", name))));
+  opened->gate().set_stage(HeapGate::Keeper::kReadOnly, HeapGate::Stage::kSealed);
+  start_using(opened);
+  return opened;
+}
+
+// The gate must be sealed. The session ends, whatever happens.
+std::uint64_t publish_sealed(OpenHeap& heap, std::string_view name) {
+  std::vector<protocol::ContainerId> temporaries;
+  heap.for_each_space([&](runtime::Space& space) {
+    if (space.is_flushed()) return;
+    space.begin_ending();
+    temporaries.push_back(space.id());
+  });
+  const runtime::Pending<std::uint64_t> version;
+  heap.session().publish(std::move(temporaries), std::string(name), version.callback());
+  return version.take();
+}
+
 std::shared_ptr<runtime::Engine> running_default_engine() {
   auto& shared = per_process<DefaultRuntime>();
   const std::lock_guard lock(shared.mutex);
@@ -233,21 +277,31 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
   auto opened =
       make_shared_in_process<CoreHeap>(runtime.engine(), name, options, &runtime::Catalog::make);
-  try {
-    opened->catalog().start();
-    runtime::register_objects(opened->catalog().objects());
-  } catch (...) {
-    opened->close(CoreHeap::Ending::kKeep);
-    throw;
-  }
-  runtime::list_open_heap(opened);
-  runtime::hold_gate_if_exiting(opened);
+  start_using(opened);
   runtime::hand_over_when_asked(*opened);
   if (interval != Duration::zero()) runtime::flush_at_interval(*opened, interval);
   if (opened->session().was_handed_over())
     opened->catalog().spawn_chore([&heap = *opened] { runtime::load_hot_keys(heap); });
   return Heap(std::move(opened));
 }
+
+Heap Heap::open_published(std::string_view name, const HeapOptions& options) {
+  const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
+  return Heap(open_to_read(runtime.engine(), name, options, 0));
+}
+
+std::optional<Heap> Heap::open_newer() const {
+  const std::shared_ptr<CoreHeap> heap = core_of(opened()).shared();
+  if (!heap->is_published())
+    throw UsageError(fmt::format("heap \"{}\" is not published, and has no versions", name()));
+  try {
+    return Heap(open_to_read(heap->shared_engine(), heap->name(), heap->options(), heap->id()));
+  } catch (const HeapInUse&) {
+    return std::nullopt;
+  }
+}
+
+std::uint64_t Heap::version() const { return opened().session().version(); }
 
 Heap::Heap(std::shared_ptr<OpenHeap> heap) : heap_(std::move(heap)) {}
 
@@ -311,10 +365,11 @@ void Heap::close() {
   runtime::DroppedWrites::await({.heap = closed.get()});
   const auto alone = lock_to_end(*closed);
   if (closed->is_closed()) return;
-  if (core_of(*heap_).is_unusable()) return end(take(), CoreHeap::Ending::kKeep);
+  if (core_of(*heap_).is_unusable() || closed->is_published())
+    return end(take(), CoreHeap::Ending::kKeep);
   runtime::Caller::current().check_may_flush();
   try {
-    save_and_seal(owned());
+    save_and_seal(owned(), [] {});
   } catch (const HandedOver&) {  // NOLINT(bugprone-empty-catch): all is saved.
   } catch (const Fenced&) {
     end(take(), CoreHeap::Ending::kKeep);
@@ -329,6 +384,25 @@ void Heap::close() {
   end(take(), CoreHeap::Ending::kKeep);
   if (was_handed_over) core_of(*closed).report_losses();
   throw_stored_errors(*closed, runtime::failures_seen(), owners);
+}
+
+std::uint64_t Heap::publish(std::string_view name) {
+  client::check_public_name(name);
+  const std::shared_ptr<OpenHeap> heap = owned().shared_from_this();
+  runtime::DroppedWrites::await({.heap = heap.get()});
+  const auto alone = lock_to_end(*heap);
+  heap->gate().check_not_sealed();
+  runtime::Caller::current().check_may_flush();
+  const std::uint64_t seen = runtime::failures_seen();
+  heap->catalog().settle_mirrors();
+  save_and_seal(*heap, [&] {
+    throw_stored_errors(*heap, seen);
+    heap->catalog().check_may_publish();
+  });
+  heap->catalog().end_live_temporaries();
+  const absl::Cleanup close = [this] { end(take(), CoreHeap::Ending::kKeep); };
+  pause_point("publish.sealed");
+  return publish_sealed(*heap, name);
 }
 
 void Heap::destroy() {

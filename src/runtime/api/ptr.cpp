@@ -116,7 +116,9 @@ Remembered find_heap(std::uint64_t heap) {
 void runtime::register_objects(Space& objects) {
   const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  const auto entries = ids_of(objects).entries();
+  auto entries = ids_of(objects).entries();
+  // A published copy has no objects, so it claims none of the pointers that it has inherited.
+  if (objects.heap().is_published()) entries = entries.last(1);
   // Heaps that share any ID share the first.
   for (const Space* other : registry().heaps[entries.front().heap]) {
     if (!other->is_open() || other->heap().id() == objects.heap().id()) continue;

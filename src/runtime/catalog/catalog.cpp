@@ -75,10 +75,12 @@ void Catalog::start() {
     format_is_lost_ = true;
     read_inherited_losses();
     read_pointer_ids();  // What is in the other shards can still be read.
-    return groups_.recover();
+    if (!heap_.is_published()) groups_.recover();
+    return;
   }
   if (format_ == InheritedLosses::kHeapFormat || format_ == InheritedLosses::kLaterHeapFormat)
     read_inherited_losses();
+  if (heap_.is_published()) return;
   if (format_ >= kGroupFormat) {
     groups_.recover();
     if (!are_pointer_ids_lost()) collector_.start_pass();
@@ -232,7 +234,7 @@ ObjectId Catalog::make_object(std::string_view bytes) {
 
 void Catalog::note_pointers_of(const RootType& type) {
   const std::optional<PlainPointers> pointers = type.plain_pointers();
-  if (!pointers) return;
+  if (!pointers || heap_.is_published()) return;
   heap_.hold_plain_pointers(pointers->are_in_objects);
   if (pointers->may_be_hidden) heap_.note_hidden_pointers();
 }
@@ -263,6 +265,8 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
                                  std::string_view initial) {
   note_pointers_of(type);
   const std::optional<Root> root = find_root(name);
+  if (!root && heap_.is_published())
+    throw NotFound(fmt::format("published heap \"{}\" has no root \"{}\"", heap_.name(), name));
   if (!root) return make_root(name, type, initial, first_version(name, type));
   if (is_layout_in_doubt(name, *root, type)) {
     throw TypeMismatch(fmt::format(
@@ -431,6 +435,7 @@ void Catalog::free_leftovers() {
 // An owner that only reads must be able to close in a pool that cannot save.
 void Catalog::spawn_if_pool_saves(std::function<void()> chore) {
   static constexpr Duration kTimeToConnect = std::chrono::seconds(3);
+  if (heap_.is_published()) return;
   spawn_chore([this, chore = std::move(chore)] {
     const LostShards& shards = heap_.lost_shards();
     const Instant connected_by = Clock::now() + kTimeToConnect;

@@ -68,6 +68,10 @@ class Catalog final : public CatalogHooks {
   /// The same, and then makes the mirrors and spare copies that earlier releases did not, or
   /// throws.
   void make_missing_copies();
+  /// Before the flush that precedes publishing.
+  void settle_mirrors();
+  /// After it, while the gate is held. Throws if readers could not use the heap as it is.
+  void check_may_publish();
   /// Frees what the temporaries that are still in use own, and saves that. It empties them, so the
   /// gate must be sealed, and the heap must end next, whatever happens.
   void end_live_temporaries() noexcept;

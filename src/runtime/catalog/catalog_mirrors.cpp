@@ -78,7 +78,7 @@ std::map<std::string, Catalog::Root> Catalog::list_roots() {
     const NameLock lock = lock_name(name);
     const std::optional<Root> root = find_root(name);
     if (root) roots.emplace(name, *root);
-    if (!root && !mirrors_.are_complete()) unwrap(roots_).rewrite(name);
+    if (!root && !mirrors_.are_complete() && !heap_.is_published()) unwrap(roots_).rewrite(name);
   }
   return roots;
 }

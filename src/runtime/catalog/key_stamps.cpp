@@ -5,6 +5,7 @@
 #include "farheap/errors.hpp"
 #include "runtime/catalog/unpaid_records.hpp"
 #include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -29,6 +30,7 @@ void KeyStamps::check_once(std::uint64_t container, FunctionRef<void()> check) c
   const std::string key = stamp_key(container);
   const std::string_view outcome = try_despite_loss(check) ? "1" : "";
   try_despite_loss([&] {
+    if (unwrap(settings_).heap().is_published()) return;
     if (const ReadPin stamp = settings_.read(key, Access::kOnce); stamp && stamp.bytes() == outcome)
       return;
     // It is saved before any key of this build's. A full pool must still be read.
@@ -45,6 +47,7 @@ bool KeyStamps::may_have(std::uint64_t container) const {
 }
 
 void KeyStamps::erase_if_all_checked(std::uint64_t container) const {
+  if (unwrap(settings_).heap().is_published()) return;
   try_despite_loss([&] {
     ReadPin stamp = settings_.read(stamp_key(container));
     if (!stamp || stamp.bytes().empty()) return;

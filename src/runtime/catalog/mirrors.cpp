@@ -226,7 +226,7 @@ ReadPin Mirrors::read(Space& space, std::string_view key) const {
 // A copy that cannot be seen may differ, and may come back. But it does no harm until this owner
 // writes, and one that only reads must work in a pool that cannot save.
 void Mirrors::mend(Space& space, std::string_view key) const {
-  if (!are_complete_) return;
+  if (!are_complete_ || heap_.is_published()) return;
   space.prefetch({&key, 1}, Access::kNormal);
   const Answers answers = ask(format_.keys_of({space.id(), key}));
   std::optional<std::string> value;

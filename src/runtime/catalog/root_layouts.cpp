@@ -9,6 +9,7 @@
 #include "runtime/catalog/mirrors.hpp"
 #include "runtime/catalog/unpaid_records.hpp"
 #include "runtime/interface/errors_unheard.hpp"
+#include "runtime/interface/open_heap.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -121,6 +122,7 @@ RootLayouts::Spelling RootLayouts::spelling_of_keys(std::uint64_t root) const tr
 }
 
 void RootLayouts::note_spelling_checked(std::uint64_t root) const {
+  if (unwrap(settings_).heap().is_published()) return;
   const std::string key = respelt_key(root);
   if (!is_in_lost_shard(unwrap(settings_), key)) put_first_unpaid(unwrap(settings_), key, "1");
 }
@@ -142,6 +144,7 @@ std::optional<std::string> RootLayouts::admit(std::uint64_t root, const RootType
   Record record = read(root);
   if (auto found = record.find_difference(stored, wanted, Renaming::kRefused)) return found;
   if (std::ranges::count(record.views(), wanted.layouts) != 0) return std::nullopt;
+  if (unwrap(settings_).heap().is_published()) return std::nullopt;
   (record.first.empty() ? record.first : record.later) += wanted.layouts;
   // A full pool must still be read, and its values can still be overwritten under this layout.
   put_first_unpaid(unwrap(settings_), layout_key(root), encode_layouts(record));

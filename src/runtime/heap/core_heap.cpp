@@ -40,12 +40,13 @@ std::exception_ptr closed_error(std::string_view heap) {
 }  // namespace
 
 CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
-                   const HeapOptions& options, CatalogHooks::Make make_catalog)
+                   const HeapOptions& options, CatalogHooks::Make make_catalog,
+                   std::optional<protocol::HeapId> reads_other_than)
     : engine_(std::move(engine)),
       name_(name),
       timeout_(client::checked_timeout(options.timeout)),
       fetcher_(*this, *engine_),
-      session_(attach(options)),
+      session_(attach(options, reads_other_than)),
       id_(session_->heap_id()),
       shard_count_(session_->shard_count()),
       outbox_(shard_count_, engine_->store().dirty, engine_->write_back(),
@@ -63,7 +64,9 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
                      foreign_objects_.look_through(copies);
                    },
                .may_send = [this](Ticket batch) { return foreign_objects_.may_send(batch); }}),
-      catalog_(make_catalog(*this)) {
+      catalog_(make_catalog(*this)),
+      options_(options) {
+  options_.runtime.reset();
   gate().set_refusal(HeapGate::Keeper::kClose, closed_error(name_));
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
   session_->on_recall([this] {
@@ -75,7 +78,8 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
   foreign_pointers_.enter();
 }
 
-std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options) {
+std::shared_ptr<client::HeapSession> CoreHeap::attach(
+    const HeapOptions& options, std::optional<protocol::HeapId> reads_other_than) {
   const bool asks = options.ask_for_handover || options.take_over;
   Duration wait = asks ? timeout_ : Duration::zero();
   if (options.wait_for_owner)
@@ -97,6 +101,7 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(const HeapOptions& options
        .replace_silent_owner_after = silence,
        .is_keeper = true,
        .timeout = timeout_,
+       .reads_other_than = reads_other_than,
        .on_routes =
            [this](const client::ReadRoutes& routes) {
              lost_shards_.follow(routes);
@@ -395,6 +400,7 @@ void CoreHeap::wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& g
 }
 
 void CoreHeap::flush_attachments() {
+  if (is_published()) return;
   for (const auto& space : spaces_.all()) {
     const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
     try {

@@ -36,8 +36,11 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
  public:
   enum class Ending : std::uint8_t { kKeep, kDestroy };
 
+  /// `reads_other_than` is as in `client::SessionOptions`.
   CoreHeap(std::shared_ptr<Engine> engine, std::string_view name, const HeapOptions& options,
-           CatalogHooks::Make make_catalog);
+           CatalogHooks::Make make_catalog, std::optional<protocol::HeapId> reads_other_than = {});
+  /// What it was opened with, less the runtime.
+  const HeapOptions& options() const { return options_; }
   /// Ends the session, without a flush. Throws only if the heap could not be destroyed.
   void close(Ending ending);
   /// Held by whoever closes or destroys it.
@@ -191,6 +194,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     return protocol::shard_of(hash, shard_count_);
   }
   Engine& engine() const { return *engine_; }
+  const std::shared_ptr<Engine>& shared_engine() const { return engine_; }
   const ShardDeal& deal() const { return deal_; }
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
@@ -225,7 +229,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   bool must_keep_any() const override { return foreign_pointers_.must_keep_any(); }
   [[noreturn]] void refuse_free() override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
-  std::shared_ptr<client::HeapSession> attach(const HeapOptions& options);
+  std::shared_ptr<client::HeapSession> attach(const HeapOptions& options,
+                                              std::optional<protocol::HeapId> reads_other_than);
   /// Returns how long the pool had saved nothing by then.
   Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
   HeapCredit::Needs needs_of_credit();
@@ -281,6 +286,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
 
   SpaceTable spaces_{*this};
   const std::unique_ptr<CatalogHooks> catalog_;
+  HeapOptions options_;
 };
 
 inline CoreHeap& core_of(OpenHeap& heap) { return static_cast<CoreHeap&>(heap); }

@@ -43,7 +43,8 @@ std::uint64_t HeapGate::with_stage(std::uint64_t state, Keeper keeper, Stage sta
 }
 
 bool HeapGate::is_sealed() const {
-  return stage(Keeper::kHandover) == Stage::kSealed || stage(Keeper::kClose) == Stage::kSealed;
+  return stage(Keeper::kHandover) == Stage::kSealed || stage(Keeper::kClose) == Stage::kSealed ||
+         stage(Keeper::kReadOnly) == Stage::kSealed;
 }
 
 bool HeapGate::lets_caller_tidy_up() const {
@@ -52,7 +53,7 @@ bool HeapGate::lets_caller_tidy_up() const {
 }
 
 void HeapGate::check_not_sealed() const {
-  for (const Keeper keeper : {Keeper::kHandover, Keeper::kClose}) {
+  for (const Keeper keeper : {Keeper::kHandover, Keeper::kClose, Keeper::kReadOnly}) {
     if (stage(keeper) == Stage::kSealed)
       std::rethrow_exception(refusals_.at(static_cast<std::size_t>(keeper)));
   }
@@ -127,7 +128,7 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
     }
     return false;
   };
-  return gets_past(Keeper::kHandover) && gets_past(Keeper::kExit) &&
+  return gets_past(Keeper::kHandover) && gets_past(Keeper::kExit) && gets_past(Keeper::kReadOnly) &&
          (gets_past(Keeper::kClose) || &entrant.caller == closer_);
 }
 

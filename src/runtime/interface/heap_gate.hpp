@@ -20,8 +20,9 @@ namespace farheap::runtime {
 
 class HeapGate {
  public:
-  /// Each has a stage of its own, and a change must get past all of them.
-  enum class Keeper : std::uint8_t { kHandover, kClose, kExit };
+  /// Each has a stage of its own, and a change must get past all of them. The last is sealed from
+  /// the start in a published heap.
+  enum class Keeper : std::uint8_t { kHandover, kClose, kExit, kReadOnly };
   enum class Stage : std::uint8_t {
     kOpen,
     /// Open again after a close that failed, with no change since.
@@ -125,7 +126,7 @@ class HeapGate {
   };
 
   static constexpr unsigned kBitsPerStage = 4;
-  static constexpr std::uint64_t kPassage = std::uint64_t{1} << (3 * kBitsPerStage);
+  static constexpr std::uint64_t kPassage = std::uint64_t{1} << (4 * kBitsPerStage);
 
   static Stage stage_in(std::uint64_t state, Keeper keeper);
   static std::uint64_t with_stage(std::uint64_t state, Keeper keeper, Stage stage);
@@ -149,7 +150,7 @@ class HeapGate {
   mutable SpinLock slow_callers_lock_;
   /// Of a handover, and of a close.
   std::array<std::vector<const Caller*>, 2> slow_callers_;
-  std::array<std::exception_ptr, 2> refusals_;
+  std::array<std::exception_ptr, 4> refusals_;
 };
 
 /// Keeps its caller inside a gate, for a change that takes a lock or that no single pin covers. It

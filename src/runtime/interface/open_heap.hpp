@@ -61,6 +61,10 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   /// While the heap opens. It can then only be closed or destroyed, and other calls throw `error`.
   virtual void make_unusable(std::exception_ptr error) = 0;
   virtual bool is_closed() const = 0;
+  /// Then this process only reads it, and leaves undone all that an owner would tidy up.
+  bool is_published() const {
+    return gate_.stage(HeapGate::Keeper::kReadOnly) == HeapGate::Stage::kSealed;
+  }
   HeapGate& gate() { return gate_; }
   ChangeWatches& change_watches() { return change_watches_; }
 

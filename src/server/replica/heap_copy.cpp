@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/crc32c.hpp"
 #include "protocol/journal_footprint.hpp"
+#include "protocol/published_heap.hpp"
 #include "protocol/sealed_heap.hpp"
 
 namespace farheap::server {
@@ -92,7 +93,7 @@ void HeapCopy::adopt(Lane& lane, const protocol::HeapRecord& record, protocol::S
       deposed_epoch_ = former;
       deposed_connections_ = std::exchange(owner_connections_, 0);
     }
-    if (owner_epoch != 0 && has_journal()) {
+    if (owner_epoch != 0 && !protocol::is_published(record) && has_journal()) {
       ledger_.pass_on_credit(account_, bequest_);
       has_bequest_ = true;
     }
@@ -158,6 +159,8 @@ DataStatus HeapCopy::connect_owner(const protocol::Hello& hello) {
   const std::lock_guard hold(lock_);
   if (record_->removed || protocol::is_sealed(*record_)) return DataStatus::kFenced;
   if (hello.owner_epoch > record_->owner_epoch) return DataStatus::kBehind;
+  if (hello.owner_epoch == record_->owner_epoch && protocol::is_published(*record_))
+    return hello.owner_token == 0 ? DataStatus::kOk : DataStatus::kFenced;
   if (hello.owner_epoch < record_->owner_epoch || hello.owner_token != record_->owner_token ||
       hello.owner_token == 0) {
     return DataStatus::kFenced;

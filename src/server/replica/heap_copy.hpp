@@ -41,7 +41,8 @@ class HeapCopy {
   /// Counts missing copies too. If their heap were forgotten, they would come back as empty ones.
   bool answers_for_any() const;
 
-  /// Counts a connection of the owner, if that is who the greeting names.
+  /// Counts a connection of the owner, if that is who the greeting names. A published heap's reader
+  /// passes uncounted.
   protocol::DataStatus connect_owner(const protocol::Hello& hello);
   /// Returns true if that was the present owner's last connection.
   bool disconnect_owner(protocol::Epoch owner_epoch);

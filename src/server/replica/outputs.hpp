@@ -23,6 +23,7 @@ using ConnectionId = std::uint64_t;
 struct Owner {
   std::shared_ptr<HeapCopy> heap;
   protocol::Epoch epoch = 0;
+  bool only_reads = false;  // It is one of a published heap's readers.
 };
 
 /// How much of a worker's time its clients leave for a repair.

@@ -57,7 +57,7 @@ void Replica::on_close(ConnectionId connection) {
   read_through_.drop(connection);
   readers_.drop(connection);
   const Owner& owner = peer.mapped().owner;
-  if (!owner.heap) return;
+  if (!owner.heap || owner.only_reads) return;
   if (owner.heap->disconnect_owner(owner.epoch)) outputs_.report_soon();
   if (peer.mapped().told_fenced) outputs_.wake_workers();  // One may hold a greeting for this.
 }

@@ -85,6 +85,11 @@ template <class Request>
 constexpr bool kSkipsGate = kIsOneOf<Request, protocol::Read, protocol::Scan, protocol::Count,
                                      protocol::CallAgent, protocol::UrgentPing>;
 
+template <class Request>
+constexpr bool kIsForReaders =
+    kIsOneOf<Request, protocol::Read, protocol::Scan, protocol::Count, protocol::CallAgent,
+             protocol::Mend, protocol::Ping, protocol::UrgentPing>;
+
 bool skips_gate(const protocol::DataRequest& request) {
   return std::visit([]<class Request>(const Request& /*body*/) { return kSkipsGate<Request>; },
                     request.body);
@@ -144,6 +149,8 @@ void Replica::dispatch(const Call& call, const Request& request) {
   DataStatus status = DataStatus::kOk;
   if (owner.heap && !owner.heap->is_owner(owner.epoch)) {
     status = DataStatus::kFenced;
+  } else if (owner.only_reads && !kIsForReaders<Request>) {
+    status = DataStatus::kDenied;
   } else if constexpr (kIsOneOf<Request, protocol::Pull, protocol::PullStretch, protocol::AskState,
                                 protocol::PullTail, protocol::PullUnchecked, protocol::PullNewer>) {
     if (!call.peer.is_server) status = DataStatus::kDenied;
@@ -219,7 +226,7 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
   } else if (const DataStatus status = greet_owner(call.peer, hello); status != DataStatus::kOk) {
     if (status == DataStatus::kBehind) want_record(hello.heap);
     refuse(call, status);
-  } else if (call.peer.owner.heap->has_deposed_owner()) {
+  } else if (!call.peer.owner.only_reads && call.peer.owner.heap->has_deposed_owner()) {
     held_greetings_.push_back({call.connection, call.id, now_ + kDeposedOwnerPatience});
   } else {
     welcome(call);
@@ -239,7 +246,7 @@ DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
   const DataStatus status = heap->connect_owner(hello);
   if (status != DataStatus::kOk) return status;
   heap->note_owner_activity();
-  peer.owner = {std::move(heap), hello.owner_epoch};
+  peer.owner = {std::move(heap), hello.owner_epoch, /*only_reads=*/hello.owner_token == 0};
   return status;
 }
 
