@@ -60,6 +60,11 @@ add_test(NAME Simulator.Translates COMMAND farheap-sim --translates --clones --s
 add_test(NAME Simulator.TranslatesWithDisks COMMAND farheap-sim --translates --absences --disks
                                                     --seeds ${absence_seeds})
 
+add_test(NAME Simulator.Publishes COMMAND farheap-sim --publishes --absences --seeds
+                                          ${absence_seeds})
+add_test(NAME Simulator.PublishesWithDisks COMMAND farheap-sim --publishes --disks --seeds
+                                                   ${absence_seeds})
+
 add_test(NAME Simulator.Racks COMMAND farheap-sim --racks --seeds ${absence_seeds})
 add_test(NAME Simulator.RacksWithDisks COMMAND farheap-sim --racks --absences --disks --seeds
                                                ${absence_seeds})

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/published_heap.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -30,7 +31,9 @@ class Auditor {
       });
     });
     simulation_.owners.clear();
-    owner_ = &simulation_.start_owner();
+    const bool is_published = protocol::is_published(simulation_.record());
+    owner_ = &simulation_.start_owner(
+        {.heap = is_published ? "table" : "heap", .only_reads = is_published});
     if (!await("a new owner attaches", [&] { return owner_->opened() == Outcome::kOk; }))
       return false;
     lost_ = simulation_.copies.shards_in_doubt();
@@ -51,9 +54,16 @@ class Auditor {
     if (lost_.empty()) {
       await("no server holds more than its copies",
             [&] { return simulation_.balance().used_bytes == footprint(); });
-      await("an idle session sleeps", [&] { return owner_->asleep(); });
+      await("an idle session sleeps", [&] { return owner_->only_reads() || owner_->asleep(); });
     }
-    succeed("the heap is destroyed", owner_->close(true));
+    if (owner_->only_reads()) {
+      await("the version is removed", [&] {
+        simulation_.call("heap.remove", R"({"heap": "table@1", "force": true})");
+        return simulation_.record().removed;
+      });
+    } else {
+      succeed("the heap is destroyed", owner_->close(true));
+    }
     await("all space returns", [&] {
       return simulation_.balance().used_bytes + simulation_.balance().credit_bytes == 0;
     });

@@ -192,7 +192,9 @@ Owner& Simulation::start_owner(OpenOptions options) {
     };
   }
   options.servers_take_lifelines = !shape_.has_coordinator_of_0_6 || shape_.has_early_servers;
-  if (options.servers_take_lifelines && !options.take_over && !options.replace_silent_owner_after)
+  if (has_one_heap) options.create = record_.heap == 0;
+  if (options.servers_take_lifelines && !options.only_reads && !options.take_over &&
+      !options.replace_silent_owner_after)
     options.on_open = [this](const auto& record) { check_nobody_is_deposed(record); };
   return *owners.emplace_back(std::make_unique<Owner>(
       network, fmt::format("client{}", ++owners_started_), coordinator_addresses_, options, model,

@@ -132,6 +132,8 @@ class Simulation {
   bool has_doubted = false;
   /// It then gets that whoever is missing, but never with `--force`.
   bool has_hasty_operator = false;
+  /// Once the heap has been published, an open of its old name must not make a second one.
+  bool has_one_heap = false;
   /// How often a server has become a filling member again with the whole copy that it once had.
   std::size_t catch_ups = 0;
   std::vector<std::unique_ptr<CoordinatorNode>> coordinators;

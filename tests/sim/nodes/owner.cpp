@@ -147,6 +147,16 @@ void Owner::end_journal() {
   core().end_cover();
 }
 
+Ticket Owner::publish(const std::string& name) {
+  Ticket ticket = begin();
+  core().publish({}, name, [=, this](const std::exception_ptr& error, std::uint64_t version) {
+    ticket->count = version;
+    ticket->outcome = outcome_of(error);
+    --pending_calls_;
+  });
+  return ticket;
+}
+
 Ticket Owner::close(bool destroy) {
   Ticket ticket = begin();
   core().close(destroy,

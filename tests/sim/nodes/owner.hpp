@@ -1,4 +1,5 @@
-// A program that owns a heap. It stands in for the runtime, and shows the model all that it does.
+// A program that owns a heap, or reads a published one. It stands in for the runtime, and shows the
+// model all that it does.
 #pragma once
 
 #include <functional>
@@ -54,6 +55,8 @@ class Owner final : public SessionNode {
   Ticket cover_journal(std::uint64_t bytes);
   void end_journal();
   Ticket close(bool destroy);
+  /// The count is the version. A refusal is `kOther`.
+  Ticket publish(const std::string& name);
 
   protocol::ShardIndex shard_of(Key key) const;
   std::uint64_t credit_waits() const { return credit_waits_; }

@@ -33,9 +33,12 @@ SessionNode::SessionNode(Network& network, std::string address,
                          std::vector<std::string> coordinators, const OpenOptions& options)
     : Process(network, std::move(address)),
       coordinators_(std::move(coordinators)),
-      servers_take_lifelines_(options.servers_take_lifelines) {
+      servers_take_lifelines_(options.servers_take_lifelines),
+      only_reads_(options.only_reads),
+      create_(options.create) {
   client::CoreOptions settings{.coordinators = coordinators_,
                                .open = {.name = options.heap,
+                                        .create = options.create,
                                         .take_over = options.take_over,
                                         .token = token_,
                                         .label = this->address(),
@@ -43,6 +46,7 @@ SessionNode::SessionNode(Network& network, std::string address,
                                .timeout = options.timeout,
                                .on_low_credit = [this] { advance_soon(); }};
   settings.manner.replace_silent_owner_after = options.replace_silent_owner_after;
+  if (options.only_reads) settings.reads_other_than = 0;
   if (options.has_ended) {
     settings.manner.has_ended = [has_ended = options.has_ended](auto /*site*/,
                                                                 std::uint64_t token) {

@@ -36,8 +36,11 @@ struct OpenOptions {
   std::optional<Duration> replace_silent_owner_after;
   /// Whether it runs where the owners before it did, and so can see which of them have ended.
   bool is_beside_last_owner = true;
+  /// It reads the current version that is published under that name.
+  bool only_reads = false;
 
   // The simulation sets the rest.
+  bool create = true;
   bool servers_take_lifelines = true;
   std::function<bool(std::uint64_t token)> has_ended;
   std::function<void(const protocol::HeapRecord&)> on_open;
@@ -49,6 +52,9 @@ class SessionNode : public Process, private client::SessionIo {
               const OpenOptions& options);
 
   Outcome opened() const { return opened_; }
+  bool only_reads() const { return only_reads_; }
+  bool may_create() const { return create_ && opened_ == Outcome::kPending; }
+  std::uint64_t version() const { return core_->version(); }
   std::uint64_t token() const { return token_; }
   bool is_open() const { return core_->is_open(); }
   bool ended() const { return core_->ended(); }
@@ -90,6 +96,8 @@ class SessionNode : public Process, private client::SessionIo {
   std::map<Socket, client::LinkId> links_;
   std::uint64_t frames_received_ = 0;
   const bool servers_take_lifelines_;
+  const bool only_reads_;
+  const bool create_;
   client::LinkId last_lifeline_ = 0;
   Socket control_socket_ = 0;
   std::uint64_t heartbeat_ = 0;  // The last one's request.

@@ -121,7 +121,9 @@ SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mo
   if (scrubs_often) shape.scrub_pace.interval = 1s;
   simulation.start(shape);
 
+  simulation.has_one_heap = mode.publishes;
   Workload workload(simulation);
+  if (mode.publishes) world.after(2s + world.up_to(4s), [&workload] { workload.publish(); });
   if (mode.full_pool) {
     workload.keep_pool_full();
     world.run_for(5s);

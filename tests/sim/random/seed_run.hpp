@@ -30,6 +30,7 @@ struct Mode {
   bool disks = false;
   bool slow_disks = false;
   bool clones = false;
+  bool publishes = false;
   bool absences = false;
   bool forgets = false;
   bool accepts_losses = false;

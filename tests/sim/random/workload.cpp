@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/published_heap.hpp"
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
@@ -11,6 +12,8 @@ constexpr std::size_t kMaxPendingCalls = 48;
 /// Too large for a datagram, or to be copied into a frame.
 constexpr std::size_t kLargeValueBytes = 60'000;
 constexpr std::uint64_t kWritesPerDrop = 60;
+constexpr std::uint64_t kCallsPerPublication = 20;
+constexpr std::size_t kPublishedHeapReaders = 3;
 constexpr std::size_t kBallastBytes = 8000;
 
 bool is_working(const std::unique_ptr<Owner>& owner) {
@@ -65,13 +68,23 @@ void Workload::supervise() {
     if (owner->opened() == Outcome::kOther) world_.violate("an open failed unexpectedly");
     return owner->ended() && owner->pending_calls() == 0;
   });
+  if (protocol::is_published(simulation_.record())) {
+    if (simulation_.owners.size() < kPublishedHeapReaders)
+      simulation_.start_owner({.heap = "table", .timeout = timeout_, .only_reads = true});
+    return;
+  }
   if (simulation_.owners.empty())
     simulation_.start_owner({.timeout = timeout_, .is_beside_last_owner = ++restarts_ % 2 == 0});
 }
 
 void Workload::make_call(Owner& owner) {
   if (owner.pending_calls() >= kMaxPendingCalls) return;
-  if (world_.below(100) < write_percent_) {
+  if (publishes_ && world_.one_in(kCallsPerPublication) &&
+      std::ranges::none_of(simulation_.owners, &Owner::may_create)) {
+    owner.publish("table");
+    return;
+  }
+  if (!owner.only_reads() && world_.below(100) < write_percent_) {
     write_some(owner);
     return;
   }
@@ -93,6 +106,7 @@ void Workload::make_call(Owner& owner) {
 }
 
 void Workload::write_some(Owner& owner) {
+  if (owner.only_reads()) return;
   if (!ballast_ && world_.one_in(kWritesPerDrop)) {
     owner.drop(container_of(random_key()));
     return;

@@ -15,6 +15,8 @@ class Workload {
   void keep_pool_full();
   /// From now on each read is made of every copy that would answer it.
   void read_every_copy() { reads_every_copy_ = true; }
+  /// From now on owners try to publish the heap, and once one has, several programs read it.
+  void publish() { publishes_ = true; }
   void write_some(Owner& owner);
   /// The latest owner to have opened the heap. Null if none is running.
   Owner* current() const;
@@ -35,6 +37,7 @@ class Workload {
   Ticket ballast_;
   std::string ballast_owner_;
   bool reads_every_copy_ = false;
+  bool publishes_ = false;
   bool stopped_ = false;
 };
 

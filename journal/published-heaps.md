@@ -1,0 +1,33 @@
+# Published heaps
+
+## The problem
+
+Only one process could read a heap. So 300 readers of a 100 GB table needed 300 clones, or 75 TB with both copies and the repair headroom. It was the worst gap that we met when we tried farheap as a new user would.
+
+## The options
+
+Only the first was built. The sizes of the others are guesses from reading the code.
+
+| Option | Judgement |
+|---|---|
+| Close a heap for ever, and let many read it | Every complete copy is right for ever. So an old record does no harm, readers need no fencing or levelling, and repair is unchanged. |
+| Readers of live snapshots | A snapshot is not logged, repaired or moved, and its two copies can differ in unsaved writes. Curing that would take over 6,000 lines, many in replication. |
+| Both | The risks of the second, and two lifetimes behind one interface |
+
+The price is that a reader is never fresher than the last version. `src/protocol/published_heap.hpp` has the invariants.
+
+## Choices
+
+- **The version is in the record's name.** No stored format changes, servers can restore it to etcd, and a leader of 0.6 refuses to open it.
+- **A reader is an owner's session with no token.** It has the same datagram channels and the same code for a miss. A hit has no new test: changes are refused by a stage of the gate that is sealed from the start.
+- **Publishing waits until no shard has an ousted copy.** Such a copy may hold a write that was never saved, and only a new owner could have it taken back.
+- **Readers pull records from the leader.** The first design had servers hand them over. But a reader whose servers have all been replaced must ask the leader anyway, and without a leader the record does not change. So there is one way, at most twice a second for each reader.
+- **Readers mend.** The first design had the server ask the other copy. A scan cannot pass a corrupt object until it is mended, and a reader has the tenant's key in any case. A read-only key will need the first design.
+- **A lease runs only while the leader could hear a renewal.** Otherwise a leader that was paused, or had lost etcd for a minute, would remove a version under all its readers.
+- **A version that this leader published goes as soon as its last reader closes it.** Only a new leader has to wait 60 s to learn who reads.
+- **A clone with far objects cannot be published.** Two clones of one heap have the same pointers, so a `Ptr` that outlived one version would read the next. Refusing the second in the reader would have left it unable ever to switch.
+- **Half of the readers swap the copies of all shards,** and do not choose shard by shard. Misses share a packet only if they go to the same server.
+
+## Not measured
+
+A reader's rate has not been compared with an owner's, and no run has had more than a few readers.

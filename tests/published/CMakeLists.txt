@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+farheap_test(published_test farheap_test_support nlohmann_json::nlohmann_json)
