@@ -61,7 +61,6 @@ void SessionCore::publish_when_saved() {
 
 void SessionCore::ask_to_publish() {
   begin_closing(std::exchange(after_last_drops_, nullptr), nullptr);
-  close_deadline_ = context_.deadline();
   coordinator_.insist(
       protocol::PublishHeap{.owner = coordinator_.ownership(), .name = publish_as_.value_or("")},
       [this](const protocol::HeapReply& reply) {

@@ -90,7 +90,7 @@ struct Containers {
   Vector<int> vector = heap.root<Vector<int>>("vector");
 };
 
-const VictimRole kRateReader("rate reader", [](Progress& progress, std::uint64_t factor) {
+const VictimRole kRateReader("rate-reader", [](Progress& progress, std::uint64_t factor) {
   Heap heap = Heap::open_published("rates");
   progress.flushed = has_rates(heap, factor) ? 1 : 2;
   std::exit(0);  // NOLINT(concurrency-mt-unsafe): the heap is still open.
@@ -241,9 +241,7 @@ TEST_F(Published, OwningFieldsAndFramesAreRead) {
 
 struct LookUp {
   using Note = std::uint64_t;
-  static void read(std::uint64_t /*key*/, std::uint64_t rate, Note& note) noexcept {
-    note = rate;
-  }
+  static void read(std::uint64_t /*key*/, std::uint64_t rate, Note& note) noexcept { note = rate; }
   static void update(std::uint64_t /*key*/, std::uint64_t& rate, Note& note) noexcept {
     rate = note;
   }
@@ -309,24 +307,22 @@ TEST_F(Published, ACloneInMidChangeIsRefusedUntilItsRootsHaveBeenOpened) {
   changing.fill();
   live.flush();
   changing.list.push_back(-1);
-  live.root<Vector<int>>("saves the mark");
-  live.remove_root("saves the mark");
   changing.tree.put(-1, -1);
   changing.tree.erase(-1);
-  live.root<List<int>>("saves that mark");
-  changing.list.pop_back();
-  live.root<HashMap<int, published::Chain>>("and that");
+  changing.lists.erase(-1);
+  changing.cache.put(-1, -1);
+  changing.cache.erase(-1);
+  live.root<Vector<Person>>("making this saves the marks");
   Heap::clone("live", "draft");
   live.close();
 
   Heap draft = Heap::open("draft");
   EXPECT_THAT([&] { draft.publish("all"); },
               ThrowsMessage<UsageError>(HasSubstr("open that root")));
-  {
-    Containers repaired(draft);
-    draft.root<List<int>>("saves that mark");
-    if (repaired.list.size() > Containers::kCount) repaired.list.pop_back();
-  }
+  auto repaired = draft.root<List<int>>("list");
+  if (repaired.size() > Containers::kCount) repaired.pop_back();
+  EXPECT_THROW(draft.publish("all"), UsageError);
+  draft.root<Cache<int, int>>("cache", 16U << 20).size();
   draft.publish("all");
   live = Heap::open("live");  // They are related, and yet open together.
   Heap heap = Heap::open_published("all");

@@ -92,6 +92,11 @@ class Auditor {
       owner_->read_each_copy(key);
     }
     await("every read ends", [&] { return owner_->pending_calls() == 0; });
+    // A reader cannot erase them.
+    for (const auto& [key, read] : reads) {
+      if (owner_->only_reads() && simulation_.model.excused(key))
+        lost_.insert(owner_->shard_of(key));
+    }
     std::vector<Change> changes;
     for (const auto& [key, read] : reads) {
       if (read->outcome == Outcome::kUnavailable) world_.violate("a healthy pool was unavailable");
@@ -103,6 +108,7 @@ class Auditor {
         values_[key] = read->value;
       }
     }
+    if (owner_->only_reads()) return;
     // One write to every shard, so that all of them get a watermark.
     for (auto shard = owner_->record().shards.size(); shard-- > 0;) {
       if (lost_.contains(shard)) continue;

@@ -25,7 +25,8 @@ int main(int argc, char** argv) {
   app.add_flag("--slow-disks", mode.slow_disks, "Keep slowing down one disk, some or all")
       ->needs("--disks");
   app.add_flag("--clones", mode.clones, "Keep taking and reading snapshots of the heap");
-  app.add_flag("--publishes", mode.publishes, "Publish the heap midway, and keep reading it");
+  app.add_flag("--publishes", mode.publishes, "Publish the heap midway, and keep reading it")
+      ->excludes("--clones");
   app.add_flag("--absences", mode.absences, "Keep taking servers away, so that they must catch up");
   app.add_flag("--forgets", mode.forgets, "Keep forgetting servers that are not heard");
   app.add_flag("--accepts-losses", mode.accepts_losses, "Keep running accept-loss too")

@@ -113,7 +113,8 @@ class OpenLists final : public KeyedLists, public SharedState {
 
   void recover() {
     checkpoint_.recover([this](Checkpoint::State state, std::string_view /*summary*/) {
-      if (state == Checkpoint::State::kStale) free_stray_chunks();
+      if (state == Checkpoint::State::kStale && !unwrap(space()).heap().is_published())
+        free_stray_chunks();
     });
   }
   void before_flush() override {

@@ -10,13 +10,11 @@
 namespace farheap::runtime {
 namespace {
 
-/// The key of the record that says that such a container needs repair. Empty if it has none.
+/// The key of the record that says that such a container needs repair. Empty for the kinds that
+/// need at most a new count, which each reader can make.
 std::string_view repair_record_of(std::string_view type) {
   if (type.starts_with("Vector<") || type.starts_with("Queue<")) return "u";
-  for (const std::string_view kind : {"List<", "ListMap<", "OrderedMap<", "Cache<"}) {
-    if (type.starts_with(kind)) return "m";
-  }
-  return {};
+  return type.starts_with("List<") || type.starts_with("Cache<") ? "m" : "";
 }
 
 }  // namespace
@@ -47,7 +45,7 @@ void Catalog::check_may_publish() {
     if (!container.read(record)) continue;
     throw UsageError(fmt::format(
         "heap \"{}\" was not published, since a crash or a clone caught root \"{}\" in the midst "
-        "of a change; open that root as {} first, which repairs it",
+        "of a change; open that root as {} and ask for its size, which repairs it",
         heap_.name(), name, root.type.spell()));
   }
 }

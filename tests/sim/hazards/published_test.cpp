@@ -10,7 +10,7 @@ class PublishedHeap : public Hazard {
   static constexpr Duration kLease = protocol::RenewLease::kLeaseTime;
 
   void publish() {
-    ASSERT_EQ(await(owner->publish("table")), Outcome::kOk);
+    ASSERT_EQ(await(owner->publish_as("table")), Outcome::kOk);
     crash_owner();
   }
   void open_to_read() { reopen({.heap = "table", .only_reads = true}); }
@@ -42,7 +42,7 @@ TEST_F(PublishedHeap, IsWholeOrUnpublishedWheneverItsPublisherDies) {
   start({});
   for (Duration life{}; !protocol::is_published(sim.record()); life += 50us) {
     owner->write({{1, 100}, {2, 100}, {3, 100}});
-    owner->publish("table");
+    owner->publish_as("table");
     world.run_for(life);
     crash_owner();
     world.run_for(1s);
@@ -55,7 +55,7 @@ TEST_F(PublishedHeap, IsWholeOrUnpublishedWheneverItsPublisherDies) {
 
 TEST_F(PublishedHeap, IsOneVersionThoughTheLeaderDiesBeforeItAnswers) {
   start({.coordinators = 2});
-  const Ticket published = owner->publish("table");
+  const Ticket published = owner->publish_as("table");
   ASSERT_TRUE(eventually([&] { return protocol::is_published(sim.record()); }));
   sim.start_coordinator(0);
   sim.start_coordinator(1);
@@ -69,7 +69,7 @@ TEST_F(PublishedHeap, RacingPublishersGetDifferentVersions) {
   start({});
   Owner* const one = owner;
   reopen({.heap = "other"});
-  const std::array tickets{one->publish("table"), owner->publish("table")};
+  const std::array tickets{one->publish_as("table"), owner->publish_as("table")};
   for (const Ticket& ticket : tickets) EXPECT_EQ(await(ticket), Outcome::kOk);
   EXPECT_THAT((std::array{tickets[0]->count, tickets[1]->count}),
               ::testing::UnorderedElementsAre(1, 2));
@@ -79,7 +79,7 @@ TEST_F(PublishedHeap, ADeposedOwnerCannotPublish) {
   start({});
   Owner* const deposed = owner;
   cut_off_from(coordinator_address(0));
-  const Ticket published = deposed->publish("table");
+  const Ticket published = deposed->publish_as("table");
   world.run_for(100ms);
   reopen({.take_over = true});
   put(1);
@@ -109,7 +109,7 @@ TEST_F(PublishedHeap, WaitsForAnOustedCopyToGo) {
   sim.servers[sleeper]->pause();
   ASSERT_TRUE(eventually([&] { return !shard(0).ousted.empty(); }));
   put(0);
-  const Ticket published = owner->publish("table");
+  const Ticket published = owner->publish_as("table");
   EXPECT_EQ(await(published, 5s), Outcome::kPending);
   heal();
   sim.servers[sleeper]->resume();
@@ -120,7 +120,7 @@ TEST_F(PublishedHeap, WaitsForAnOustedCopyToGo) {
 
 TEST_F(PublishedHeap, IsRefusedByALeaderOf06) {
   start({.has_coordinator_of_0_6 = true});
-  EXPECT_EQ(await(owner->publish("table")), Outcome::kOther);
+  EXPECT_EQ(await(owner->publish_as("table")), Outcome::kOther);
   reopen();
   read_all();
 }
@@ -142,10 +142,11 @@ TEST_F(PublishedHeap, IsReadWhileEveryShardMovesAway) {
   start({.servers = 2});
   publish();
   open_to_read();
-  for (const std::size_t server : {0U, 1U}) {
-    sim.add_server(Shape{}.capacity_bytes);
-    sim.drain(server, true);
-  }
+  sim.add_server(Shape{}.capacity_bytes);
+  sim.add_server(Shape{}.capacity_bytes);
+  world.run_for(1s);  // A drain is refused until they have joined.
+  sim.drain(0, true);
+  sim.drain(1, true);
   for (const Instant end = world.now() + 5s; world.now() < end;) read_all();
   ASSERT_GE(holder(0, 0), 2U);
   sim.kill(0);

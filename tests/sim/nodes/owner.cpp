@@ -147,7 +147,7 @@ void Owner::end_journal() {
   core().end_cover();
 }
 
-Ticket Owner::publish(const std::string& name) {
+Ticket Owner::publish_as(const std::string& name) {
   Ticket ticket = begin();
   core().publish({}, name, [=, this](const std::exception_ptr& error, std::uint64_t version) {
     ticket->count = version;
