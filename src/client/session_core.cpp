@@ -215,6 +215,10 @@ void SessionCore::finish_opening() {
 }
 
 void SessionCore::close(bool destroy, Done done, const std::exception_ptr& reason) {
+  if (after_last_drops_) {
+    publish_as_.reset();
+    std::exchange(after_last_drops_, nullptr)(closed_error());
+  }
   if (context_.failure) {
     if (stage_ == Stage::kOpen) end(context_.failure);
     done(destroy ? context_.failure : nullptr);
