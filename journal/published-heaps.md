@@ -26,6 +26,7 @@ The price is that a reader is never fresher than the last version. `src/protocol
 - **A lease runs only while the leader could hear a renewal.** Otherwise a leader that was paused, or had lost etcd for a minute, would remove a version under all its readers.
 - **A version that this leader published goes as soon as its last reader closes it.** Only a new leader has to wait 60 s to learn who reads.
 - **A clone with far objects cannot be published.** Two clones of one heap have the same pointers, so a `Ptr` that outlived one version would read the next. Refusing the second in the reader would have left it unable ever to switch.
+- **A reader makes its own scratch heap, with an import's kind of name.** The first design had the program pass one in. Then every query would throw by default, and a reader that died would leave its heap for ever. The pool already removes an import whose owner has gone.
 - **Half of the readers swap the copies of all shards,** and do not choose shard by shard. Misses share a packet only if they go to the same server.
 
 ## Not measured

@@ -1,5 +1,5 @@
-// The name of a heap that an import or a clone is still filling. No program could have chosen it,
-// since no other name has a control character.
+// The name of a heap that an import or a clone is still filling, or of a reader's scratch heap. No
+// program could have chosen it, since no other name has a control character.
 #pragma once
 
 #include <fmt/core.h>

@@ -164,7 +164,6 @@ TEST_F(Published, EveryContainerIsReadAndRefusesWrites) {
     EXPECT_THAT([&] { number.free(); }, refused);
     EXPECT_THAT([&] { heap.atomically([&](Group& group) { group.store(number, 8); }); }, refused);
     EXPECT_THAT([&] { heap.make<int>(1); }, refused);
-    EXPECT_THAT([&] { heap.temporary<Vector<int>>(); }, refused);
     EXPECT_THAT([&] { heap.remove_root("map"); }, refused);
     EXPECT_THAT([&] { heap.remove_root("number"); }, refused);
     EXPECT_THAT([&] { heap.publish("again"); }, refused);
@@ -234,9 +233,32 @@ TEST_F(Published, OwningFieldsAndFramesAreRead) {
   std::ostringstream out;
   write_csv(trips.filter(col("zone") == 2).select({"fare"}), out);
   EXPECT_EQ(out.str(), "fare\n40\n10\n");
-  EXPECT_THAT([&] { trips.sort({descending("fare")}); },
-              ThrowsMessage<UsageError>(HasSubstr("no temporary")));
+  EXPECT_EQ(pool().status().heaps, 1U);
+
+  const DataFrame by_zone = trips.group_by({"zone"}, {{"total", col("fare").sum()}});
+  out.str("");
+  write_csv(trips.join(by_zone, {"zone"}).sort({descending("fare")}), out);
+  EXPECT_EQ(out.str(), "zone,fare,total\n2,40,50\n2,10,50\n1,6,6\n");
   heap.close();
+  EXPECT_THROW(write_csv(by_zone, out), UsageError);
+  EXPECT_EQ(pool().status().heaps, 1U);
+}
+
+const VictimRole kScribbler("scribbler", [](Progress& progress, std::uint64_t /*unused*/) {
+  Heap heap = Heap::open_published("rates");
+  auto notes = heap.temporary<Rates>();
+  notes.put(1, 1);
+  progress.flushed = 1;
+  while (true) pause();
+});
+
+TEST_F(Published, TheTemporariesOfAReaderThatDiesAreFreed) {
+  build_rates(3).publish("rates");
+  Victim reader(kScribbler, 0);
+  reader.kill_when([&](const Progress& progress) {
+    return progress.flushed != 0 && pool().status().heaps == 2;
+  });
+  pool().wait_until([](const cluster::ClusterStatus& status) { return status.heaps == 1; });
 }
 
 struct LookUp {

@@ -22,6 +22,7 @@
 #include "runtime/api/open_heaps.hpp"
 #include "runtime/api/openings.hpp"
 #include "runtime/api/process_heaps.hpp"
+#include "runtime/api/reading.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
@@ -114,6 +115,7 @@ void end(const std::shared_ptr<OpenHeap>& heap, CoreHeap::Ending ending) {
     runtime::release_closed_heap(core_of(*heap).shared());
   };
   core_of(*heap).close(ending);
+  if (runtime::TemporaryLender* const lender = heap->catalog().lender()) lender->end();
 }
 
 std::shared_ptr<OpenHeap> share(const std::shared_ptr<OpenHeap>& of_handle) {
@@ -212,12 +214,14 @@ void start_using(const std::shared_ptr<CoreHeap>& opened) {
   runtime::hold_gate_if_exiting(opened);
 }
 
-std::shared_ptr<CoreHeap> open_to_read(std::shared_ptr<runtime::Engine> engine,
+std::shared_ptr<CoreHeap> open_to_read(const std::shared_ptr<runtime::Engine>& engine,
                                        std::string_view name, const HeapOptions& options,
                                        protocol::HeapId other_than) {
   const Uncancellable uncancellable;
-  auto opened = make_shared_in_process<CoreHeap>(std::move(engine), name, options,
+  auto reading = std::make_unique<runtime::Reading>(options);
+  auto opened = make_shared_in_process<CoreHeap>(engine, name, reading->options(),
                                                  &runtime::Catalog::make, other_than);
+  opened->catalog().set_lender(std::move(reading));
   opened->gate().set_refusal(
       HeapGate::Keeper::kReadOnly,
       std::make_exception_ptr(UsageError(fmt::format(
@@ -287,15 +291,20 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
 
 Heap Heap::open_published(std::string_view name, const HeapOptions& options) {
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
-  return Heap(open_to_read(runtime.engine(), name, options, 0));
+  HeapOptions with_runtime = options;
+  with_runtime.runtime = runtime;
+  return Heap(open_to_read(runtime.engine(), name, with_runtime, 0));
 }
 
 std::optional<Heap> Heap::open_newer() const {
-  const std::shared_ptr<CoreHeap> heap = core_of(opened()).shared();
-  if (!heap->is_published())
+  const std::shared_ptr<OpenHeap> heap = opened().shared_from_this();
+  const auto* reading = dynamic_cast<runtime::Reading*>(heap->catalog().lender());
+  if (reading == nullptr)
     throw UsageError(fmt::format("heap \"{}\" is not published, and has no versions", name()));
+  const HeapOptions& options = reading->options();
+  const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
   try {
-    return Heap(open_to_read(heap->shared_engine(), heap->name(), heap->options(), heap->id()));
+    return Heap(open_to_read(runtime.engine(), heap->name(), options, heap->id()));
   } catch (const HeapInUse&) {
     return std::nullopt;
   }

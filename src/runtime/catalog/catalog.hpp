@@ -6,10 +6,12 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "client/write_batch.hpp"
@@ -25,6 +27,7 @@
 #include "runtime/catalog/pointer_ids.hpp"
 #include "runtime/catalog/recycler.hpp"
 #include "runtime/catalog/root_layouts.hpp"
+#include "runtime/catalog/temporary_lender.hpp"
 #include "runtime/catalog/unfinished_clears.hpp"
 #include "runtime/collector/collector.hpp"
 #include "runtime/formats/inherited_losses.hpp"
@@ -155,6 +158,9 @@ class Catalog final : public CatalogHooks {
   /// `free_owned` runs when the root or temporary with this ID is freed.
   void before_freeing(std::uint64_t id, FreeOwned free_owned);
   ObjectSpace make_temporary();
+  /// Only a published heap has one. It is set before `start`.
+  void set_lender(std::unique_ptr<TemporaryLender> lender) { lender_ = std::move(lender); }
+  TemporaryLender* lender() const { return lender_.get(); }
 
   /// A migration builds a successor for a root, and then gives it the root's name.
   struct Migration {
@@ -276,6 +282,7 @@ class Catalog final : public CatalogHooks {
   Mirrors mirrors_;
   const RootLayouts layouts_;
 
+  std::unique_ptr<TemporaryLender> lender_;
   NameLocks name_locks_;
   struct Reached {
     RootType type;

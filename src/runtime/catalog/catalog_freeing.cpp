@@ -117,11 +117,7 @@ void Catalog::forget_owned(std::uint64_t id) {
 
 ObjectSpace Catalog::make_temporary() {
   objects_.check_open();
-  if (heap_.is_published()) {
-    throw UsageError("published heap \"" + heap_.name() +
-                     "\" can hold no temporary, which this call needs; store the result before "
-                     "publishing, or copy the input into a heap of your own");
-  }
+  if (lender_) return lender_->lend_temporary();
   Space* space = recycler_.take();
   const auto add = [&] {
     const std::uint64_t id = garbage_.new_id();

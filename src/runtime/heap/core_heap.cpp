@@ -64,9 +64,7 @@ CoreHeap::CoreHeap(std::shared_ptr<Engine> engine, std::string_view name,
                      foreign_objects_.look_through(copies);
                    },
                .may_send = [this](Ticket batch) { return foreign_objects_.may_send(batch); }}),
-      catalog_(make_catalog(*this)),
-      options_(options) {
-  options_.runtime.reset();
+      catalog_(make_catalog(*this)) {
   gate().set_refusal(HeapGate::Keeper::kClose, closed_error(name_));
   session_->on_fenced([this](std::exception_ptr error) { fence(std::move(error)); });
   session_->on_recall([this] {

@@ -39,8 +39,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   /// `reads_other_than` is as in `client::SessionOptions`.
   CoreHeap(std::shared_ptr<Engine> engine, std::string_view name, const HeapOptions& options,
            CatalogHooks::Make make_catalog, std::optional<protocol::HeapId> reads_other_than = {});
-  /// What it was opened with, less the runtime.
-  const HeapOptions& options() const { return options_; }
   /// Ends the session, without a flush. Throws only if the heap could not be destroyed.
   void close(Ending ending);
   /// Held by whoever closes or destroys it.
@@ -194,7 +192,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     return protocol::shard_of(hash, shard_count_);
   }
   Engine& engine() const { return *engine_; }
-  const std::shared_ptr<Engine>& shared_engine() const { return engine_; }
   const ShardDeal& deal() const { return deal_; }
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
@@ -286,7 +283,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
 
   SpaceTable spaces_{*this};
   const std::unique_ptr<CatalogHooks> catalog_;
-  HeapOptions options_;
 };
 
 inline CoreHeap& core_of(OpenHeap& heap) { return static_cast<CoreHeap&>(heap); }
