@@ -29,6 +29,20 @@ The price is that a reader is never fresher than the last version. `src/protocol
 - **A reader makes its own scratch heap, with an import's kind of name.** The first design had the program pass one in. Then every query would throw by default, and a reader that died would leave its heap for ever. The pool already removes an import whose owner has gone.
 - **Half of the readers swap the copies of all shards,** and do not choose shard by shard. Misses share a packet only if they go to the same server.
 
-## Not measured
+## Wrong guesses
 
-A reader's rate has not been compared with an owner's, and no run has had more than a few readers.
+- We first refused any root with a checkpoint's mark, and told the caller to open it. But opening an ordered map only counts it, and leaves the mark until the next change, so that advice never helped. Such a root needs no repair. Each reader now counts it for itself.
+- `farheap-sim --publishes` found that a close which overtook a publication left it with no answer, in 4 of 250 seeds.
+
+## Figures
+
+One run on a busy machine, in a build with `-O1`, with four servers and a table of 100,000 values of about 200 bytes. 300 reader processes each read 25 keys a second, three in four of them among 500 keys. One server was killed, and 2 s later a second version was built.
+
+| What | Result |
+|---|---|
+| Reads, all checked against the reader's version | 78,250, none wrong and none failed |
+| The slowest read of all | 36 ms |
+| `publish`, after a flush | 299 ms and 274 ms. It waits for the servers' next heartbeat. |
+| The pool's use with 300 readers, and after all had switched | 54 MB both times, which is one table |
+
+A reader's rate has not been compared with an owner's.

@@ -8,7 +8,7 @@ namespace {
 TEST_F(ReplicaTest, APublishedHeapTakesNoWriteFromItsLastOwnerOrAReader) {
   using enum protocol::DataStatus;
   TestOwner publisher = owner_at(1);
-  ASSERT_EQ(publisher.write(1, {{"key", "value"}}, 1), kOk);
+  ASSERT_EQ(publisher.write(1, {{"key", "value"}}), kOk);
   TestOwner early(*this, 1);
   early.hello.owner_token = 0;
   EXPECT_EQ(early.greet(), kFenced);
