@@ -259,6 +259,10 @@ library holds the load back. `--tasks` (4,096 a thread) bounds their stacks, and
 | `longest_stall_ms` | The longest time in which no query thread finished a query |
 | `resident_p99_ratio` | The resident thread's p99, over its p99 at a quarter of the rate |
 
+## readers
+
+300 processes read one published table in queries of 16 Zipf keys, and check every byte against their version. One of four servers is killed, a second version is published, and each reader switches to it. The output has the pool's use before, during and after, the worst reader's p99, and the slowest query. Before that, one thread reads flat out as the table's owner, and then as a reader.
+
 ## paused-pool
 
 Runs the main job at `--rate` beside a thread that reads and writes resident objects, and stops
