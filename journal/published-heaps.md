@@ -36,13 +36,13 @@ The price is that a reader is never fresher than the last version. `src/protocol
 
 ## Figures
 
-One run on a busy machine, in a build with `-O1`, with four servers and a table of 100,000 values of about 200 bytes. 300 reader processes each read 25 keys a second, three in four of them among 500 keys. One server was killed, and 2 s later a second version was built.
+One run of `farheap-bench readers`, on a busy machine and in a build with `-O1`. It has 300 processes and a table of 256 MiB. One of four servers is killed, and a second version is then published.
 
 | What | Result |
 |---|---|
-| Reads, all checked against the reader's version | 78,250, none wrong and none failed |
-| The slowest read of all | 36 ms |
-| `publish`, after a flush | 299 ms and 274 ms. It waits for the servers' next heartbeat. |
-| The pool's use with 300 readers, and after all had switched | 54 MB both times, which is one table |
+| Reads, each checked against its reader's version | 663,296, none wrong and none failed |
+| The slowest query of 16 keys | 69 ms |
+| The pool's use with no reader, with 300, and after all had switched | 671 MB each time, which is two copies of one table |
+| One thread flat out, as the owner and then as a reader | 213,000 and 299,000 reads a second. With a table of 16 MiB, 808,000 and 811,000. The difference is noise. |
 
-A reader's rate has not been compared with an owner's.
+`publish` took about 0.3 s after a flush, since it waits for the servers' next heartbeat. A reader has not been timed on the main job's reads.
