@@ -36,7 +36,7 @@ std::string heap_table(const Json& heaps) {
   for (const Json& heap : heaps) {
     const bool away = !heap["owner"].is_null() && heap["owner_connected"] == false;
     const std::string users = heap.contains("version")
-                                  ? fmt::format("({} readers)", text_of(heap["reader_count"]))
+                                  ? fmt::format("(readers: {})", text_of(heap["reader_count"]))
                                   : text_of(heap["owner"]) + (away ? " (not connected)" : "");
     table.push_back({text_of(heap["tenant"]), text_of(heap["name"]), text_of(heap["id"]),
                      size_of(heap["used_bytes"]), text_of(heap["server_count"]),

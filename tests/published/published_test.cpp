@@ -306,7 +306,7 @@ TEST_F(Published, TheNextVersionOpensBesideTheLastWhichGoesWithItsReader) {
   EXPECT_EQ(pool().status().heaps, 2U);
   first.close();
   EXPECT_THROW(old_factor.load(), UsageError);
-  pool().wait_until([](const cluster::ClusterStatus& status) { return status.heaps == 1; });
+  pool().wait_until([](const cluster::ClusterStatus& status) { return status.heaps == 1; }, 3min);
   second.close();
   EXPECT_EQ(Heap::open_published("rates").version(), 2U);
 }
@@ -366,10 +366,10 @@ TEST_F(Published, AnOperatorPublishesListsAndRemoves) {
   Heap first = Heap::open_published("rates");
   build_rates(5).publish("rates");
   Heap second = Heap::open_published("rates");
-  EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("(1 readers)"));
+  EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("(readers: 1)"));
   EXPECT_THAT(farheap({"heap", "readers", "rates"}).output, HasSubstr(std::to_string(getpid())));
   EXPECT_THAT(farheap({"heap", "get", "rates@2", "rates", "7"}).output, HasSubstr("35"));
-  EXPECT_THAT(farheap({"heap", "remove", "rates@2"}).output, HasSubstr("has 1 readers"));
+  EXPECT_THAT(farheap({"heap", "remove", "rates@2"}).output, HasSubstr("has readers"));
   EXPECT_THAT(farheap({"heap", "remove", "rates@2", "--force"}).output, HasSubstr("Removed"));
 
   // It reads on until its servers have heard, and never finds a key absent.

@@ -89,10 +89,10 @@ void OperatorDesk::Call::list_versions() {
 
 void OperatorDesk::Call::require_no_readers(const Heap& heap) const {
   const std::string name = protocol::shown_name(heap.record);
-  if (const std::size_t readers = pool_.readers.of(heap.id()).size(); readers > 0) {
-    throw Refusal(Verdict::kInUse, fmt::format("heap '{}' has {} readers, which `farheap heap "
+  if (!pool_.readers.of(heap.id()).empty()) {
+    throw Refusal(Verdict::kInUse, fmt::format("heap '{}' has readers, which `farheap heap "
                                                "readers` lists; stop them first, or use --force",
-                                               name, readers));
+                                               name));
   }
   if (!pool_.readers.knows_all(heap.id(), 2 * protocol::RenewLease::kInterval)) {
     throw Refusal(Verdict::kInUse,

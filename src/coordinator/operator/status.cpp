@@ -130,7 +130,7 @@ PoolStatus survey_pool(Pool& pool) {
     const Heap& heap = *pool.catalog.find(id);
     if (is_on_disk(heap)) ++status.heaps_on_disk;
     if (protocol::is_sealed(heap.record))
-      status.sealed_heaps.push_back({heap.record.tenant, heap.record.name});
+      status.sealed_heaps.push_back({heap.record.tenant, protocol::shown_name(heap.record)});
     if (is_down_to_one_domain) troubled.insert(id);
   }
   for (const auto& [id, server] : pool.roster.servers()) {

@@ -37,7 +37,8 @@ std::vector<HeapTraffic> TrafficBoard::by_heap() const {
   for (const auto& [id, traffic] : sums) {
     const Heap* heap = pool_.catalog.find(id);
     if (heap != nullptr && !heap->record.removed)
-      heaps.push_back({heap->record.tenant, heap->record.name, hex_id(id), traffic});
+      heaps.push_back(
+          {heap->record.tenant, protocol::shown_name(heap->record), hex_id(id), traffic});
   }
   return heaps;
 }
