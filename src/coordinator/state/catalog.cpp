@@ -83,7 +83,8 @@ void note_absence(Heap& heap, const Server& server, const HeapRecord& record) {
 }  // namespace
 
 bool well_formed(const HeapRecord& record) {
-  bool sound = record.heap != 0 && record.removed == record.shards.empty();
+  bool sound = record.heap != 0 && record.removed == record.shards.empty() &&
+               (!protocol::is_published(record) || record.owner_token == 0);
   for (const Shard& shard : record.shards) {
     sound = sound && shard.members.size() >= 2;
     for_each_holder(shard, [&](ServerId id) { sound = sound && record.address_of(id) != nullptr; });
@@ -457,7 +458,6 @@ StoreEntry Catalog::seal(Heap& heap) {
   }
   // No leader could start on a store that held a malformed record.
   FARHEAP_CHECK(well_formed(record));
-  FARHEAP_CHECK(!protocol::is_published(record) || record.owner_token == 0);
   heap.queued = heap.draft = false;
   if (may_be_handed_over(record)) heap.owner_seen_through = record.epoch;
   update_digest(heap);
