@@ -30,9 +30,12 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which costs grew with threads and heaps? | [many-threads-and-heaps](many-threads-and-heaps.md) |
 | Where does the runtime's core end? | [core-interface](core-interface.md) |
 | Should work travel to the core that has its object? | [pipelines](pipelines.md) |
+| Where is a key's order kept, and in what order should a poll work? | [key-order](key-order.md) |
+| What does a hit cost, and what made it cheaper? | [lean-hits](lean-hits.md) |
 | How does an event loop sleep, and what does a deadline do? | [event-loops](event-loops.md) |
 | Who evicts when every core is busy? | [partitioned-memory](partitioned-memory.md) |
 | How cheap can an object that is wanted once be? | [one-hit-objects](one-hit-objects.md) |
+| Where does the cap go, and what would more of it buy? | [denser-cache](denser-cache.md) |
 | What would another budget do? | [insight](insight.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
 
@@ -43,6 +46,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How do misses share packets, with no thread sleeping? | [misses](misses.md) |
 | Where does a miss wait? | [miss-latency](miss-latency.md) |
 | Whose socket does a read use? | [kept-lanes](kept-lanes.md) |
+| How does a pipeline's miss avoid shared state? | [own-fetches](own-fetches.md) |
 | How many servers should a program ask? | [read-requests](read-requests.md) |
 | Where do the slowest misses wait? | [slowest-misses](slowest-misses.md) |
 | How is a scan noticed with no hints? | [prefetching](prefetching.md) |
@@ -56,6 +60,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 |---|---|
 | In what order are changes saved, so that a crash is safe? | [write-back](write-back.md) |
 | What does a write-back cost from end to end? | [write-path](write-path.md) |
+| What was worth building to make sending cheaper? | [cost-of-sending](cost-of-sending.md) |
+| How is a flush asked for, and when is it paced? | [one-flush](one-flush.md) |
 | What limits write-heavy traffic? | [cleaning-ahead](cleaning-ahead.md) |
 | Who flushes when every core is busy? | [partitioned-saving](partitioned-saving.md) |
 | Who runs the connections? | [stream-roles](stream-roles.md) |
@@ -139,6 +145,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does a server keep objects? | [server-store](server-store.md) |
 | How cheap can its write be? | [server-writes](server-writes.md) |
 | What does a read wait for there? | [server-tail](server-tail.md) |
+| Which of its steps were too long? | [server-steps](server-steps.md) |
 | How is its memory bounded? | [server-bound](server-bound.md) |
 | How does one serve a thousand clients? | [hot-server](hot-server.md) |
 | Why do those wait longer than ten? | [many-light-clients](many-light-clients.md) |
@@ -157,6 +164,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does it stay on few in a full pool? | [width](width.md) |
 | What is done about a slow server, or a hot one? | [slow-and-hot-servers](slow-and-hot-servers.md) |
 | What if every disk is slow? | [slow-disks](slow-disks.md) |
+| What keeps queries going while syncs stall? | [stalled-syncs](stalled-syncs.md) |
+| Which states has a copy, and what moves it between them? | [copy-life-cycle](copy-life-cycle.md) |
 | What is a replaced copy still good for? | [ousted-copies](ousted-copies.md) |
 | When may a copy go? | [no-copy-goes-unless-spared](no-copy-goes-unless-spared.md) |
 | When may a server stop? | [stopping](stopping.md) |
@@ -180,6 +189,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How do two copies of a heap avoid each other's IDs? | [pointer-ids](pointer-ids.md) |
 | How is a heap copied while it serves? | [clones](clones.md) |
 | How is a live heap looked into? | [inspection](inspection.md) |
+| How do many processes read one heap? | [published-heaps](published-heaps.md) |
 | Why are releases up to 0.3 refused? | [old-releases](old-releases.md) |
 | What left the manual, and where did it go? | [halving-the-manual](halving-the-manual.md), with [mechanisms/](mechanisms/), [methods/](methods/) and [figures/](figures/) |
 | What does the comparison with other systems rest on? | [alternatives](alternatives.md) |
