@@ -58,7 +58,7 @@ Each was found by running the hazard tests from ten seeds, or by reading a trace
 - **A stuck check.** The new messages shifted the simulator's draws, and `OldTail.IsNotSavedAgainBesideADamagedDisk` failed. It had done so from 14 of 40 seeds. Writes wait for a member whose check is stuck, yet it was replaced only as in a planned move.
   It now takes any replacement, and the test fails from 1 of 40, in its set-up.
 - **A sealed heap.** In seed 68 of `--disks --slow-disks`, one disk was replaced and another's log garbled within 250 ms. The leader had noticed neither, and paired the two in a shard. Nothing was saved to them, but no node could know, and `accept-loss` sealed the heap.
-  That mode allowed the seal in this case, until [a second reading](changed-tests-0.7.md#changed-with-slow-disks).
+  That mode allowed the seal in this case, until [a second reading](changed-tests-0.7.md#changed-with-slow-disks). When the seed met the case again, [the leader could know](bugs/lost-disk-that-saw-no-order-seals-a-heap.md).
 
 ## What still waits for a disk
 

@@ -169,7 +169,7 @@ std::optional<Epoch> Catalog::stalled_since(const Heap& heap, ShardIndex index) 
   for (const Member& member : shard.members) {
     const Server& holder = roster_.at(member.server);
     const Epoch unseen = heap.first_unseen_by(holder);
-    if (!holder.dead() || unseen > shard.epoch) continue;
+    if (!holder.ended() || !holder.given_up() || unseen > shard.epoch) continue;
     const bool saw_no_record = unseen == 1;
     include(saw_no_record ? std::max(unseen, member.since) : shard.epoch);
     const Absence* absence = heap.absence_of(holder);

@@ -161,9 +161,9 @@ class Catalog {
   /// Whether the owner has a link to this leader, or to a server that is heard.
   bool owner_is_in_sight(const Heap& heap) const;
 
-  /// The first epoch from which a dead member has kept the shard from saving, if one has. It must
-  /// have died without seeing the shard's epoch: under a record that leaves that alone, it took
-  /// writes.
+  /// The first epoch from which a member that has ended and is given up has kept the shard from
+  /// saving, if one has. It must have ended without seeing the shard's epoch: under a record that
+  /// leaves that alone, it took writes. Should its disk return, a briefing ends that epoch first.
   std::optional<Epoch> stalled_since(const Heap& heap, ShardIndex index) const;
   /// Sends the published record, unless it is disputed and no server has it. It is the only way by
   /// which a server gets one.

@@ -1,5 +1,6 @@
 // An order ousts a whole copy, and is published only after the members that it names have died.
 // The owner then goes too, so only the leader knows that nothing was saved without that copy.
+#include "protocol/sealed_heap.hpp"
 #include "sim/hazards/last_copy_test.hpp"
 
 namespace farheap::sim {
@@ -84,6 +85,30 @@ TEST_F(LateOrder, CostsNothingIfABriefingEndsItsEpoch) {
   publish_and_crash_owner();
   ASSERT_FALSE(is_called_lost());
   sim.give_up_lost_disks();  // No other copy is left to vouch for the disk.
+  expect_everything_back();
+}
+
+// The newcomer's disk is old and cannot vouch for the sleeper, but its twin never saw the order.
+TEST_F(LateOrder, SealsNothingIfOneMembersDiskIsLostBeforeItAndTheOthersGoesBack) {
+  oust_at_a_standstill(/*disks=*/7);
+  const std::size_t twin = 1;
+  const std::size_t newcomer = member(0) == twin ? member(1) : member(0);
+  const SimulatedDisk::Image image = sim.disk(newcomer)->image();
+  sim.give_disk(twin);
+  sim.start_server(twin);
+  world.run_for(500ms);
+  const protocol::Epoch order = sim.record().epoch;
+  for (std::size_t server = twin + 1; server < sim.servers.size(); ++server)
+    sim.servers[server]->resume();
+  ASSERT_TRUE(eventually([&] { return owner->record().epoch >= order; }));
+  world.run_for(2s);  // etcd learns how often the newcomer's disk has synced.
+  crash_owner();
+  sim.spoil_disk(newcomer, [&](SimulatedDisk& disk) { disk.restore(image); });
+  sim.start_server(newcomer);
+  world.run_for(2s);
+  sim.servers[kSleeper]->resume();
+  sim.give_up_lost_disks();
+  ASSERT_FALSE(protocol::is_sealed(sim.record()));
   expect_everything_back();
 }
 
