@@ -156,6 +156,24 @@ const VictimRole kChangingLarge("changing-large", [](Progress& progress, std::ui
   progress.flushed = 1;
 });
 
+// Reports its peak in `started`.
+const VictimRole kReadingLarge("reading-large", [](Progress& progress, std::uint64_t value_bytes) {
+  constexpr std::size_t kBytes = 160 * kMiB;
+  const std::uint64_t before = bench::process_memory_bytes(getpid(), "VmHWM");
+  Heap heap = Heap::open("large", {.runtime = Runtime({.budget_bytes = 64 * kMiB})});
+  fill(heap, kBytes, value_bytes);
+  Blobs blobs = heap.root<Blobs>("blobs");
+  // Changed values must be saved, so they make room more slowly than answers come.
+  TaskGroup tasks;
+  for (std::uint64_t key = 0; key < kBytes / value_bytes; ++key) {
+    tasks.spawn([&, key] { ++(*as_named(blobs.find_for_write(key)))[0]; });
+  }
+  tasks.wait();
+  progress.started = bench::process_memory_bytes(getpid(), "VmHWM") - before;
+  heap.destroy();
+  progress.flushed = 1;
+});
+
 // Reports its size in `started`.
 const VictimRole kLocking("locking", [](Progress& progress, std::uint64_t locks_first) {
   const auto lock = [] { return mlockall(MCL_CURRENT | MCL_FUTURE) == 0; };
@@ -275,6 +293,14 @@ TEST_F(BudgetTest, HoldsWhileManyThreadsWriteLargeObjects) {
   for (const std::uint64_t makes : {0, 1}) {
     EXPECT_LT(run(kChangingLarge, makes), 96 * kMiB) << "makes: " << makes;
   }
+}
+
+// With no datagram to give their sizes first, as also when every server is late.
+TEST_F(BudgetTest, HoldsWhileLargeObjectsArriveUnannounced) {
+  cluster::ClusterOptions options = pool_options();
+  options.environment.emplace_back("FARHEAP_FAULT_RULES=longest_datagram=0");
+  start_pool(options);
+  EXPECT_LT(run(kReadingLarge, 500'000), 96 * kMiB);
 }
 
 TEST_F(BudgetTest, DroppedTemporariesWaitInLineWithoutStacks) {

@@ -196,10 +196,12 @@ class Fetcher final : private client::ReadSink, private ReplySource {
 
   /// Takes over a reference to the fetch.
   void turn_to_stream(Fetch& fetch, std::size_t value_bytes);
+  bool may_start_sized_read() const;
+  bool try_count_as_sized(StreamRead& read, std::size_t value_bytes);
   void start_sized_reads();
   void read_stream(const StreamRead& read);
   void read_mirrors(const StreamRead& read, std::exception_ptr loss);
-  void on_stream_reply(const StreamRead& read, std::optional<std::string_view> value);
+  void on_stream_reply(StreamRead read, std::optional<std::string_view> value);
   void end_stream_read(const StreamRead& read);
 
   void expect(const client::Read& read) override;

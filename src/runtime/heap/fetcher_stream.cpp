@@ -4,6 +4,7 @@
 #include "base/mapping.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
+#include "protocol/datagram_read.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/fetcher.hpp"
 
@@ -44,14 +45,25 @@ void Fetcher::turn_to_stream(Fetch& fetch, std::size_t value_bytes) {
   start_sized_reads();
 }
 
+// Needs the lock.
+bool Fetcher::may_start_sized_read() const {
+  return sized_bytes_in_flight_ < engine_.write_back().allowance_bytes() / 2;
+}
+
+bool Fetcher::try_count_as_sized(StreamRead& read, std::size_t value_bytes) {
+  const std::lock_guard lock(mutex_);
+  if (!waiting_sized_.empty() || !may_start_sized_read()) return false;
+  read.value_bytes = value_bytes;
+  sized_bytes_in_flight_ += value_bytes;
+  return true;
+}
+
 void Fetcher::start_sized_reads() {
   while (true) {
     StreamRead read{};
     {
       const std::lock_guard lock(mutex_);
-      if (waiting_sized_.empty() ||
-          sized_bytes_in_flight_ >= engine_.write_back().allowance_bytes() / 2)
-        return;
+      if (waiting_sized_.empty() || !may_start_sized_read()) return;
       read = waiting_sized_.front();
       waiting_sized_.pop_front();
       sized_bytes_in_flight_ += read.value_bytes;
@@ -96,7 +108,7 @@ void Fetcher::read_mirrors(const StreamRead& read, std::exception_ptr loss) {
   end_stream_read(read);
 }
 
-void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_view> value) {
+void Fetcher::on_stream_reply(StreamRead read, std::optional<std::string_view> value) {
   const bool exists = value.has_value();
   if (auto loss =
           exists ? nullptr : heap_.hooks().loss_if_absent(*read.fetch->space, read.fetch->key)) {
@@ -108,6 +120,12 @@ void Fetcher::on_stream_reply(const StreamRead& read, std::optional<std::string_
   const Allocation wanted = allocation_for(*read.fetch, bytes.size());
   if (Entry* entry = engine_.try_allocate(wanted)) {
     install(*read.fetch, *entry, exists, bytes, Clock::now());
+    return end_stream_read(read);
+  }
+  // Reads of unknown size all go at once, so not all their large values can wait here for room.
+  if (read.value_bytes == 0 && bytes.size() > protocol::kMaxDatagramValueBytes &&
+      !try_count_as_sized(read, bytes.size())) {
+    turn_to_stream(*read.fetch, bytes.size());
     return end_stream_read(read);
   }
   engine_.background().spawn([this, read, exists, wanted, bytes = std::string(bytes)]() mutable {
