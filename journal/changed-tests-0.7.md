@@ -47,6 +47,22 @@ A model that wrote none of [that work](slow-disks.md) read and ran each.
 | A member whose check is stuck leaves as one that is down, which made `OldTail.IsNotSavedAgainBesideADamagedDisk` pass again. | A real fix, and the test is unchanged. Writes wait for such a member. The rule only widens the choice of its replacement: it is still ousted only if the others hold every saved write. |
 | The needless seal had no test. | It stays, and `OldDiskBesideALostOne.*` forces it. Two runs differ in one save, which only the two spoiled disks and a crashed owner knew of. The run with the save must seal the heap, so the other does too. |
 
+## Changed with the work on speed, and after the second run of seeds
+
+A model that wrote none of these changes read each.
+
+| Change | Verdict |
+|---|---|
+| The benchmark's fault tests run in pipelines. | Stricter. Each fault also runs in tasks, at its old size and rate. |
+| The tests of trays became `own_fetch_test.cpp`. | As strict. The two of stale values now stop the fetch at three points. The one of a closed heap starts from a read in flight, since no value is left waiting between polls any more. |
+| `AnObjectIsKeptOnlyOnceItHasComeBack` looks in the index, and not at `is_local`. | Its first check is stricter. Its second now accepts an entry in the reserve, which is kept too. The count of misses is unchanged. |
+| The test of a lane's partners is deleted. | Partners are gone. The test of a thread that stops in another's lane remains. That of gathering moved to `DirectReaderTest`, where it checks a lower bound for long turns, in place of two exact times. |
+| `ForEachReadyVisitsAKeyThatOthersWantInOneGo` expects that key last. | As strict. The order is still exact, the header promises none, and it now also checks `update_many`'s. |
+| `IndexFitterTest.AStepTakesLittleMemory*` freed the budget before the table grew. | Weaker, and mended. The budget stays crowded, and gets back only what each step took. |
+| `IndexFitterTest.NeighbouringHashes*` fills the table by its number of partitions. | As strict. Each partition gets as many keys as before. |
+| The simulated operator adopts an orphan before the disks are blamed. | A narrow excuse: only after a restore that left etcd no record of the heap. The copies must still pass. |
+| The last snapshot may fail if a write in flight is corrupt. | Weaker than before, by a documented limit. It needs that message, no open owner, and a key that is corrupt on every member. It does not check that this is the key that failed. |
+
 ## Tests that failed now and then
 
 | Test | Outcome |

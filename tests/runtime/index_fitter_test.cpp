@@ -58,18 +58,19 @@ TEST_F(IndexFitterTest, AStepTakesLittleMemoryAndTheTableGivesItAllBack) {
   std::uint32_t count = 0;
   while (count < 500'000) insert(count++);
   settle();
-  const std::int64_t others_bytes = crowd_budget();
+  std::int64_t others_bytes = crowd_budget();
   settle();
   while (count % 1000 != 0 || store_.index.load() < 0.66) insert(count++);
-  store_.arena.charge(-others_bytes);  // Nothing evicts here, and the growth needs room.
-  const std::size_t crowded_bytes = store_.arena.committed_bytes();
+  const std::size_t crowded_bytes = fitter_.bytes();
   do {
+    others_bytes += crowd_budget();  // Eviction makes up for the last step, and no more.
     const std::size_t before = store_.arena.committed_bytes();
     step();
     ASSERT_LT(store_.arena.committed_bytes(), before + (kMiB / 2));
   } while (fitter_.has_work());
-  EXPECT_GT(store_.arena.committed_bytes(), crowded_bytes + kMiB);
+  EXPECT_GT(fitter_.bytes(), crowded_bytes + kMiB);
 
+  store_.arena.charge(-others_bytes);
   while (count != 0) ASSERT_TRUE(erase(--count));
   settle();
   EXPECT_EQ(store_.arena.committed_bytes(), empty_bytes);
