@@ -244,6 +244,33 @@ TEST_F(Published, OwningFieldsAndFramesAreRead) {
   EXPECT_EQ(pool().status().heaps, 1U);
 }
 
+struct Trip {
+  std::uint64_t fare = 0;
+};
+
+TEST_F(Published, AVectorIsQueried) {
+  Heap built = Heap::open("draft");
+  auto made = built.root<Vector<Trip>>("trips");
+  for (std::uint64_t fare = 1; fare <= 4; ++fare) made.push_back({fare});
+  built.publish("trips");
+
+  Heap heap = Heap::open_published("trips");
+  const auto trips = heap.root<Vector<Trip>>("trips");
+  std::ostringstream out;
+  write_csv(view_of(trips, field("fare", &Trip::fare)).filter(col("fare") > 2), out);
+  EXPECT_EQ(out.str(), "fare\n3\n4\n");
+}
+
+// It passes while the bug shows. An eviction takes a write pin, which a reader's gate refuses.
+TEST_F(Published, KnownBugAReaderCannotEvictAnObject) {
+  build_rates(3).publish("rates");
+  Heap heap = Heap::open_published("rates");
+  const Ptr<std::uint64_t> factor = heap.root<std::uint64_t>("factor");
+  EXPECT_EQ(factor.load(), 3U);
+  EXPECT_THROW(factor.evict(), UsageError);
+  EXPECT_EQ(factor.load(), 3U);
+}
+
 const VictimRole kScribbler("scribbler", [](Progress& progress, std::uint64_t /*unused*/) {
   Heap heap = Heap::open_published("rates");
   auto notes = heap.temporary<Rates>();
@@ -351,6 +378,30 @@ TEST_F(Published, ACloneInMidChangeIsRefusedUntilItsRootsHaveBeenOpened) {
   Containers(heap).expect_full();
 }
 
+TEST_F(Published, AReaderFinishesTheCountOfACacheForItself) {
+  constexpr int kEntries = 3000;
+  const auto cache_in = [](Heap& heap) { return heap.root<Cache<int, int>>("cache", 16U << 20); };
+  Heap live = Heap::open("live");
+  auto changing = cache_in(live);
+  for (int i = 0; i < kEntries; ++i) changing.put(i, i);
+  live.flush();
+  changing.put(-1, -1);
+  changing.erase(-1);
+  live.root<Vector<Person>>("making this saves the mark");
+  Heap::clone("live", "draft");
+  const std::uint64_t used_bytes = changing.used_bytes();
+  live.close();
+
+  Heap draft = Heap::open("draft");
+  auto half_counted = cache_in(draft);
+  half_counted.put(-1, -1);
+  half_counted.erase(-1);
+  draft.publish("cache");
+  Heap heap = Heap::open_published("cache");
+  EXPECT_EQ(cache_in(heap).size(), std::uint64_t{kEntries});
+  EXPECT_EQ(cache_in(heap).used_bytes(), used_bytes);
+}
+
 TEST_F(Published, ACloneWithFarObjectsIsRefused) {
   build_rates(3).close();
   Heap::clone("draft", "copy");
@@ -377,6 +428,18 @@ TEST_F(Published, AnOperatorPublishesListsAndRemoves) {
   EXPECT_EQ(second.open_newer().value().version(), 1U);
   second.close();
   EXPECT_TRUE(has_rates(first, 3));
+}
+
+TEST_F(Published, ANameThatIsBothAHeapsAndAVersionsNeedsAnId) {
+  build_rates(3).publish("rates");
+  Heap::open("rates@1").close();
+  EXPECT_THAT(farheap({"heap", "remove", "rates@1"}).output, HasSubstr("give an ID"));
+  ASSERT_EQ(pool().status().heaps, 2U);
+  const nlohmann::json heaps = farheap({"heap", "list", "--json"}).json();
+  for (const nlohmann::json& heap : heaps) {
+    if (!heap.contains("version")) farheap({"heap", "remove", heap["id"].get<std::string>()});
+  }
+  EXPECT_THAT(farheap({"heap", "get", "rates@1", "rates", "7"}).output, HasSubstr("21"));
 }
 
 }  // namespace

@@ -141,10 +141,18 @@ void SecondChance::before_flush() {
 // Returns false if there was nothing left to count.
 bool SecondChance::recount_some(Caller caller) {
   if (!recount_.has_work()) return false;
-  const Checkpoint::Change change(checkpoint_);
-  const auto count = [&](std::string_view key, std::string_view entry) {
+  const auto add_to_totals = [&](std::string_view key, std::string_view entry) {
     ++entries_;
     used_bytes_ += entry_charge(key, entry.size());
+  };
+  // A reader needs no line, and can store none.
+  if (unwrap(space_).heap().is_published()) {
+    return recount_.step(
+        add_to_totals, [](std::string_view) {}, [](std::string_view) { return false; });
+  }
+  const Checkpoint::Change change(checkpoint_);
+  const auto count = [&](std::string_view key, std::string_view entry) {
+    add_to_totals(key, entry);
     log_.push(EntryHeader::of(entry).ticket, key);
   };
   const auto erase_old_log = [&](std::string_view key) {

@@ -173,6 +173,7 @@ std::unique_lock<Mutex> ChunkedSequence::lock_to_move_ends() {
 }
 
 std::uint64_t ChunkedSequence::settle() {
+  if (unwrap(space()).heap().is_published()) return end();  // Nothing is staged.
   if (runtime::GroupHooks* const group = runtime::Caller::current().group()) {
     std::uint64_t settled_end = 0;
     group->step_out([&] { settled_end = settle(); });

@@ -115,8 +115,10 @@ Heap& OperatorDesk::Call::find_heap() {
   const std::string name = get_name(arguments_, "heap");
   const std::string tenant = arguments_.value("tenant", "default");
   std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
-  if (const auto version = protocol::PublishedName::parse(name); version && heaps.empty())
-    heaps = pool_.catalog.named(tenant, version->stored());
+  // An ordinary heap, such as the import of a version, may have a version's name.
+  if (const auto version = protocol::PublishedName::parse(name)) {
+    for (Heap* heap : pool_.catalog.named(tenant, version->stored())) heaps.push_back(heap);
+  }
   if (heaps.size() == 1) return *heaps.front();
   if (heaps.size() > 1) {
     throw Refusal(Verdict::kInvalid, fmt::format("several heaps are named '{}'; give an ID", name));
