@@ -42,15 +42,20 @@ WireCopy encode_phase(const OustedCopy& copy) {
           version.number};
 }
 
-void decode_phase(Epoch tag, Version version, OustedCopy& copy) {
-  if (version < kNoCutoff) copy.cutoff = version;
+bool decode_phase(Epoch tag, Version version, OustedCopy& copy) {
   if (tag == kRolledBackTag) {
     copy.phase = version == kReturnedMark ? CopyPhase::kReturned : CopyPhase::kRolledBack;
-  } else if (copy.cutoff) {
-    copy.phase = CopyPhase::kRollingBack;
-  } else {
-    copy.phase = version == kReleasedMark ? CopyPhase::kReleased : CopyPhase::kRecalled;
+    // Release 0.6 can leave a released copy's mark here, which is as good as no cutoff.
+    if (version != kReturnedMark && version != kNoCutoff) copy.cutoff = version;
+    return true;
   }
+  if (version < kNoCutoff) {
+    copy.phase = CopyPhase::kRollingBack;
+    copy.cutoff = version;
+    return true;
+  }
+  copy.phase = version == kReleasedMark ? CopyPhase::kReleased : CopyPhase::kRecalled;
+  return version == kReleasedMark || version == kNoCutoff;
 }
 
 }  // namespace
@@ -75,10 +80,10 @@ bool OustedCopies::get_from(WireReader& in) {
       continue;
     }
     if (tag > kRolledBackTag || empty() || back().server != entry.server ||
-        back().phase != CopyPhase::kOusted) {
+        back().phase != CopyPhase::kOusted ||
+        !decode_phase(tag, {entry.since & kOwnerEpochMask, entry.until}, back())) {
       return false;
     }
-    decode_phase(tag, {entry.since & kOwnerEpochMask, entry.until}, back());
   }
   return true;
 }

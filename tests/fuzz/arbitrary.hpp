@@ -2,12 +2,14 @@
 // to the small and the extreme, so the fuzzer spends its time behind the decoder.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <limits>
 #include <map>
 #include <set>
 
 #include "fuzzer.hpp"
+#include "protocol/heap_record.hpp"
 #include "protocol/numbered_fields.hpp"
 #include "protocol/wire.hpp"
 
@@ -83,6 +85,17 @@ class Arbitrary {
   void fill(std::variant<T...>& value) {
     std::size_t index = below(sizeof...(T));
     (void)((index-- == 0 && (value = make<T>(), true)) || ...);
+  }
+  void fill(protocol::OustedCopy& copy) {
+    using enum protocol::CopyPhase;
+    constexpr std::array kPhases{kOusted,      kRolledBack, kReturned,
+                                 kRollingBack, kReleased,   kRecalled};
+    fill(copy.server);
+    fill(copy.since);
+    fill(copy.until);
+    copy.phase = kPhases.at(below(kPhases.size()));
+    if (copy.phase == kRollingBack || (copy.phase == kRolledBack && make<bool>()))
+      copy.cutoff = make<protocol::Version>();
   }
   template <protocol::HasFields T>
   void fill(T& message) {
