@@ -57,6 +57,9 @@ TEST(Wire, EachPhaseOfACopyKeepsTheBytesOfEarlierReleases) {
   expect_entry(CopyPhase::kRolledBack, Version{2, 9}, 0x8000'0000'0000'0002, 9);
   expect_entry(CopyPhase::kRolledBack, std::nullopt, 0xA000'0000'0000'0000, 0);
   expect_entry(CopyPhase::kReturned, std::nullopt, 0xA000'0000'0000'0000, 2);
+  expect_entry(CopyPhase::kRolledBack, Version{std::uint64_t{1} << 61, 1}, 0xA000'0000'0000'0000,
+               1);
+  EXPECT_FALSE(decode<OustedCopies>(encode(OldCopies{{7, 0, 4}, {7, 0x6000'0000'0000'0000, 2}})));
   EXPECT_FALSE(decode<OustedCopies>(encode(OldCopies{{7, 0, 4}, {7, 0xC000'0000'0000'0000, 0}})));
 }
 
