@@ -8,10 +8,10 @@ On an idle Zen 3 virtual machine, the main job makes 17 M/s flat out. At 12 M/s 
 
 ## The method
 
-[late-queries.patch](late-queries.patch) is a laboratory, made against "Count an entry in the reserve as kept, and record one more failure run". It is racy, and must never ship.
+[late-queries.patch](late-queries.patch) is a laboratory, made against "Count an entry in the reserve as kept, and record one more failure run". Later commits need a small merge. It is racy, and must never ship.
 
 ```sh
-git apply journal/late-queries.patch    # then build farheap-bench and farheap_cli
+git apply late-queries.patch    # in a checkout of that commit; then build farheap-bench and farheap_cli
 export LAB=gather=36:22:50,press=0:3/s LAB_OUT=/tmp/run1
 taskset -c 8-31 build/bin/farheap-bench main-job --seconds 20 --skip-check --rate 12e6
 cat /tmp/run1.causes; python3 lab.py /tmp/run*.slots
@@ -117,7 +117,7 @@ The size of a batch of writes and the limit on a request's reads were not varied
 
 ## What to build next
 
-The late share must fall by a half to three quarters. The gains here are estimates, but for the second.
+The late share must fall by two fifths to three quarters. The gains here are estimates, but for the second.
 
 | | Change | Why | Gain |
 |---|---|---|---|
