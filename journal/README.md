@@ -38,6 +38,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Where does the cap go, and what would more of it buy? | [denser-cache](denser-cache.md) |
 | What would another budget do? | [insight](insight.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
+| Which queries are late at 12 million a second, and why? | [late-queries](late-queries.md) |
 
 ## Misses
 
