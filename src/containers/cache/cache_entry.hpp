@@ -27,7 +27,8 @@ class EntryKey {
     if (key.size() > kMaxKeyBytes - kPrefix.size()) [[unlikely]] {
       digest(key);
     } else {
-      bytes_.insert(bytes_.end(), key.begin(), key.end());
+      bytes_.resize(kPrefix.size() + key.size());  // GCC 12 warns wrongly of `insert`.
+      key.copy(bytes_.data() + kPrefix.size(), key.size());
     }
   }
   operator std::string_view() const { return {bytes_.data(), bytes_.size()}; }
