@@ -39,6 +39,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What would another budget do? | [insight](insight.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
 | Which queries are late at 12 million a second, and why? | [late-queries](late-queries.md) |
+| What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
 
 ## Misses
 
