@@ -74,6 +74,64 @@ TEST_F(Doubts, NoneFollowsTheLossOfAMachineWithTheLeaderAServerAndEtcdsLeader) {
   EXPECT_TRUE(opens());
 }
 
+class DoubtsOfANewPool : public ModelPool {
+ protected:
+  /// The standby has read etcd only before the first server was in it.
+  void SetUp() override {
+    start(0, 2);
+    standby = 1 - leader().index;
+    nodes[standby].reaches_store = false;
+    before_servers = store;
+    for (int i = 0; i < 3; ++i) add_server();
+    run_for(1s);
+    heap = open("a", kMiB);
+    ASSERT_FALSE(noted_servers.contains(standby));
+  }
+
+  void lose_leader_as_etcd_restarts() {
+    nodes[1 - standby].paused = true;
+    store.restart();
+    nodes[standby].reaches_store = true;
+    run_for(5s);
+  }
+
+  std::size_t standby = 0;
+  HeapId heap = 0;
+  testing::MemoryStore before_servers;
+};
+
+TEST_F(DoubtsOfANewPool, NoneFollowsTheLossOfItsFirstLeaderAndEtcds) {
+  lose_leader_as_etcd_restarts();
+  EXPECT_FALSE(status().awaits_recovery);
+  const protocol::HeapReply reply =
+      insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 100});
+  ASSERT_EQ(reply.verdict, Verdict::kOk);
+  EXPECT_EQ(reply.record.value().heap, heap);
+}
+
+TEST_F(DoubtsOfANewPool, AStandbyThatFoundTheFirstClaimInOldFilesHasOne) {
+  nodes[1 - standby].paused = true;
+  const testing::MemoryStore later = std::exchange(store, before_servers);
+  store.restart();
+  restart_coordinator(standby);
+  run_for(500ms);
+  store = later;
+  lose_leader_as_etcd_restarts();
+  EXPECT_THAT(status().standstill, ::testing::HasSubstr("no note"));
+}
+
+TEST_F(DoubtsOfANewPool, AStandbyThatSawAnotherPoolBeginHasOne) {
+  nodes[1 - standby].paused = true;
+  const testing::MemoryStore earlier = std::exchange(store, {});
+  for (ModelServer& model : servers) model.state = ModelServer::State::kPaused;
+  restart_coordinator(standby);
+  run_for(1s);
+  for (ModelServer& model : servers) model.state = ModelServer::State::kRunning;
+  store = earlier;
+  lose_leader_as_etcd_restarts();
+  EXPECT_THAT(status().standstill, ::testing::HasSubstr("no note"));
+}
+
 TEST_F(Doubts, NoneFollowsALeaderOfTheLastRelease) {
   for (int word = 0; word < 3; ++word) store.claim.resize(store.claim.rfind(' '));
   store.restart();

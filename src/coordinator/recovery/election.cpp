@@ -28,6 +28,8 @@ struct Claimant {
   std::size_t audible = 0;
   Stamp stamp;
   RaftPosition raft;
+  std::string run;
+  std::uint64_t step = 0;
 };
 
 Claimant parse_claim(const std::string& claim) {
@@ -35,6 +37,7 @@ Claimant parse_claim(const std::string& claim) {
   Claimant claimant{words.front()};
   if (words.size() < 2 || !absl::SimpleAtoi(words[1], &claimant.audible)) claimant.audible = 0;
   if (words.size() < 5 || !absl::SimpleAtoi(words[4], &claimant.stamp.number)) return claimant;
+  if (absl::SimpleAtoi(words[3], &claimant.step)) claimant.run = words[2];
   if (words.size() > 5) claimant.stamp.witnesses = words[5];
   if (unsigned doubt = 0; words.size() > 8 && absl::SimpleAtoi(words[6], &claimant.raft.term) &&
                           absl::SimpleAtoi(words[7], &claimant.raft.index) &&
@@ -136,6 +139,7 @@ Election::Outcome Election::answered(std::optional<StoreReply> reply, Instant no
   claim_ = reply->claim;
   raft_ = reply->raft;
   if (raft_.index != 0) last_known_index_ = raft_.index;
+  note_live_step();
   if (!reply->applied || !request.identity.empty()) {
     identity_ = parse_identity(reply->applied ? request.identity : reply->identity);
   }
@@ -163,12 +167,21 @@ Election::Outcome Election::step_applied(StoreReply reply, bool was_read) {
   return last_page ? Outcome::kElected : Outcome::kNothing;
 }
 
+void Election::note_live_step() {
+  const Claimant last = parse_claim(claim());
+  const bool has_run_since = last.raft.term != 0 && last.raft.term == raft_.term &&
+                             (raft_.index == 0 || raft_.index >= last.raft.index);
+  if (has_run_since) live_step_ = {last.run, last.step};
+}
+
 Doubt Election::doubt_about_store() const {
   const Claimant last = parse_claim(claim());
   if (last.stamp.roll().servers.empty()) return Doubt::kNone;  // It claims to know nothing.
   if (raft_.index != 0 && raft_.index < last.raft.index) return Doubt::kRestored;
   const bool has_restarted = last.raft.term != 0 && last.raft.term != raft_.term;
-  return has_restarted && !has_note_ ? Doubt::kNoNote : Doubt::kNone;
+  const bool ran_meanwhile =
+      live_step_ && live_step_->run == last.run && live_step_->number < last.step;
+  return has_restarted && !has_note_ && !ran_meanwhile ? Doubt::kNoNote : Doubt::kNone;
 }
 
 bool Election::is_store_sound() const {

@@ -79,8 +79,13 @@ class Election {
 
  private:
   enum class Phase : std::uint8_t { kStandby, kLoading, kLeading };
+  struct Step {
+    std::string run;
+    std::uint64_t number = 0;
+  };
 
   bool should_take_over(std::size_t audible, Instant now);
+  void note_live_step();
   /// What etcd's log says of the last claim seen.
   Doubt doubt_about_store() const;
   Outcome step_applied(StoreReply reply, bool was_read);
@@ -96,6 +101,9 @@ class Election {
   Instant sync_counts_due_at_;
   bool abstains_ = false;
   bool has_note_ = false;
+  /// The last claim seen in an etcd that had run ever since. This coordinator was listening to the
+  /// servers during any later step of that run, so it knows all that a note of that time would.
+  std::optional<Step> live_step_;
   RaftPosition raft_;  // In the last answer.
   std::uint64_t last_known_index_ = 0;
   Phase phase_ = Phase::kStandby;
