@@ -113,3 +113,6 @@ farheap_bench_test(TasksBesideASlowServer main-job ${small} ${short} --servers 3
                    --rate tasks+stutter@2e4,tasks+slow-link@2e4)
 farheap_bench_test(RollingRestartInTasks main-job ${small} ${short} --servers 3
                    --rate tasks+rolling-restart@2e4)
+
+farheap_bench_test(FleetInRacks fleet --servers 8 --racks 4 --disk --coordinators 3 --clients 3
+                   --heap-data 256KiB --seconds 0.3 --phases rack,blackout --timeout 120s)

@@ -32,7 +32,8 @@ CheckedHeap::CheckedHeap(const Workload& workload, unsigned index)
       weight_(weight_of(workload.spread, seed_)),
       random_(seed_),
       heap_(Heap::open(fmt::format("{}-{}", workload.name, index),
-                       {.runtime = Runtime({.budget_bytes = 8 * kMiB})})),
+                       {.timeout = std::chrono::ceil<std::chrono::milliseconds>(workload.timeout),
+                        .runtime = Runtime({.budget_bytes = 8 * kMiB})})),
       map_(heap_.root<Map>("map")) {
   if (!map_.empty()) throw InvalidArgument(heap_.name() + " has data; choose another --name");
 }

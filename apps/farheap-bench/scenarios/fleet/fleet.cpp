@@ -17,9 +17,10 @@ using Phase = Report (Phases::*)();
 
 Phase phase_named(const std::string& name) {
   const std::map<std::string, Phase> phases{
-      {"balance", &Phases::balance}, {"idle", &Phases::idle},   {"serve", &Phases::serve},
-      {"kill", &Phases::kill},       {"join", &Phases::join},   {"drain", &Phases::drain},
-      {"fill", &Phases::fill},       {"pause", &Phases::pause}, {"crowd", &Phases::crowd}};
+      {"balance", &Phases::balance}, {"idle", &Phases::idle},        {"serve", &Phases::serve},
+      {"kill", &Phases::kill},       {"join", &Phases::join},        {"drain", &Phases::drain},
+      {"fill", &Phases::fill},       {"pause", &Phases::pause},      {"crowd", &Phases::crowd},
+      {"rack", &Phases::lose_rack},  {"blackout", &Phases::blackout}};
   const auto found = phases.find(name);
   if (found == phases.end()) throw InvalidArgument("--phases has no '" + name + "'");
   return found->second;
@@ -43,9 +44,20 @@ class Fleet : public Scenario {
   void declare(Flags& flags) override {
     flags.add("--servers", servers_, "Memory servers, with one worker each");
     flags.add_bytes("--capacity", capacity_bytes_, "Each server's");
+    flags.add("--racks", racks_, "Failure domains; 0 is one for each server");
+    flags.add("--disk", disk_, "Servers keep their copies on disk");
+    flags.add("--coordinators", coordinators_, "Coordinators, and members of etcd");
     workload_.declare(flags);
     flags.add("--phases", phases_, "What to do once the heaps are loaded");
     flags.add("--patience", patience_, "How long shards may take to move in each phase");
+  }
+
+  std::vector<cluster::ServerOptions> servers() const {
+    std::vector<cluster::ServerOptions> all(servers_,
+                                            {.capacity_bytes = capacity_bytes_, .disk = disk_});
+    for (unsigned i = 0; i < servers_ && racks_ != 0; ++i)
+      all[i].failure_domain = fmt::format("rack-{}", i % racks_);
+    return all;
   }
 
   Report run() override {
@@ -56,9 +68,12 @@ class Fleet : public Scenario {
     // Clients are forked first and leave first, while there is a pool to close their heaps.
     std::optional<cluster::LocalCluster> pool;
     Clients clients(workload_);
-    pool.emplace(cluster::ClusterOptions{.servers = servers_,
-                                         .server = {.capacity_bytes = capacity_bytes_},
-                                         .control_cpus = control_cpus});
+    pool.emplace(
+        cluster::ClusterOptions{.etcd_members = coordinators_,
+                                .coordinators = coordinators_,
+                                .server = {.capacity_bytes = capacity_bytes_, .disk = disk_},
+                                .uneven_servers = servers(),
+                                .control_cpus = control_cpus});
     try {
       Report report = Report().set("servers", servers_);
       note(report.merge(clients.start(pool->client_environment())).json());
@@ -66,7 +81,10 @@ class Fleet : public Scenario {
       for (const std::string& name : names) {
         const double stored = records_stored(*pool);
         Report figures = (phases.*phase_named(name))();
-        figures.set("records_stored", records_stored(*pool) - stored).merge(phases.widths());
+        // A new leader counts from zero.
+        if (const double rise = records_stored(*pool) - stored; rise >= 0)
+          figures.set("records_stored", rise);
+        figures.merge(phases.widths());
         note(fmt::format("{}: {}", name, figures.json()));
         report.set(name, figures);
       }
@@ -81,6 +99,9 @@ class Fleet : public Scenario {
   Workload workload_;
   unsigned servers_ = 80;
   std::uint64_t capacity_bytes_ = 32 * kMiB;
+  unsigned racks_ = 0;
+  bool disk_ = false;
+  unsigned coordinators_ = 1;
   std::string phases_ = "balance,idle,serve,kill,join,drain,fill";
   Duration patience_ = std::chrono::seconds(30);
 };

@@ -14,6 +14,8 @@ class FleetLoad : public Scenario {
   void declare(Flags& flags) override {
     workload_.clients = 4;
     workload_.declare(flags);
+    flags.add("--spells", spells_,
+              "Spells of --seconds. Each has a line, and the report has the last");
     flags.add("--start-at", start_at_s_, "The Unix time at which all machines start serving");
   }
 
@@ -26,13 +28,19 @@ class FleetLoad : public Scenario {
       std::this_thread::sleep_until(start);
       report.set("late_s", to_seconds(Calendar::now() - start));
     }
-    report.merge(clients.serve(workload_.seconds).traffic(workload_.seconds));
+    note(report.json());
+    for (unsigned spell = 0; spell < spells_; ++spell) {
+      const Report traffic = clients.serve(workload_.seconds).traffic(workload_.seconds);
+      note(Report(traffic).set("ended_at", to_seconds(Calendar::now().time_since_epoch())).json());
+      report.merge(traffic);
+    }
     report.set("checked_objects", clients.order({.verb = Order::Verb::kCheck}).accesses);
     clients.order({.verb = Order::Verb::kDestroy});
     return report.set("wrong", clients.wrong());
   }
 
   Workload workload_;
+  unsigned spells_ = 1;
   std::uint64_t start_at_s_ = 0;
 };
 

@@ -7,6 +7,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
+#include <utility>
+#include <vector>
 
 #include "farheap/errors.hpp"
 #include "harness/histogram.hpp"
@@ -164,23 +166,33 @@ Report Phases::serve() {
   return outcome.traffic(workload_.seconds).merge(cores);
 }
 
+Outcome Phases::serve_through(const std::function<void()>& fault, Instant at, Report& report) {
+  std::future<Outcome> serving = std::async(
+      std::launch::async, [&] { return clients_.serve(to_seconds(at - Clock::now()) + 0.2, at); });
+  // Just before the probes, so that none can finish on the living server.
+  std::this_thread::sleep_until(at - 5ms);
+  fault();
+  const double early_ms = to_ms(at - Clock::now());
+  Outcome outcome = serving.get();
+  report.set("killed_before_probe_ms", early_ms)
+      .set("saves_resumed_ms", outcome.longest_probe_ms + std::max(early_ms, 0.0));
+  return outcome;
+}
+
+Report Phases::rehearse() {
+  return Report().set("same_saves_with_no_kill_ms",
+                      clients_.serve(0.7, Clock::now() + 500ms).longest_probe_ms);
+}
+
 Report Phases::fail(int signal) {
-  const Outcome rehearsal = clients_.serve(0.7, Clock::now() + 500ms);
+  Report report = rehearse();
   const ClusterStatus before = pool_.status();
   // Asking can take a second on a busy machine, and the kill must not be late.
   const std::size_t victim = busiest_server(pool_);
-  const Instant killed = Clock::now() + 1s;
-  std::future<Outcome> serving =
-      std::async(std::launch::async, [&] { return clients_.serve(1.2, killed); });
   const ServerSummary held = server_at(before, pool_.address(NodeKind::kServer, victim));
-  // Just before the probes, so that none can finish on the living server.
-  std::this_thread::sleep_until(killed - 5ms);
-  signal_server(pool_, victim, signal);
-  const Duration early = killed - Clock::now();
-  Outcome outcome = serving.get();
-  Report report = Report().set("shards", held.shards).set("killed_before_probe_ms", to_ms(early));
-  report.set("saves_resumed_ms", outcome.longest_probe_ms + std::max(to_ms(early), 0.0));
-  report.set("same_saves_with_no_kill_ms", rehearsal.longest_probe_ms);
+  report.set("shards", held.shards);
+  const Instant killed = Clock::now() + 1s;
+  Outcome outcome = serve_through([&] { signal_server(pool_, victim, signal); }, killed, report);
   ClusterStatus after;
   const auto repaired = [&](const ClusterStatus& now) {
     after = now;
@@ -189,6 +201,61 @@ Report Phases::fail(int signal) {
   outcome.add(serve_until(repaired, killed, "repair_s", report).report());
   return report.merge(spread_of(before, after, held, "repair"))
       .set("longest_query_ms", outcome.longest_query_ms);
+}
+
+Report Phases::lose_rack() {
+  const std::vector<cluster::ServerOptions>& servers = pool_.options().uneven_servers;
+  const std::string rack = servers.at(busiest_server(pool_) % servers.size()).failure_domain;
+  if (rack.empty() || pool_.count(NodeKind::kCoordinator) < 3)
+    throw InvalidArgument("the phase `rack` needs --racks, and --coordinators of at least 3");
+  Report report = rehearse();
+  const ClusterStatus before = pool_.status();
+  const std::string leader = nlohmann::json::parse(before.json).at("leader");
+  std::vector<std::pair<NodeKind, std::size_t>> victims;
+  for (std::size_t i = 0; i < servers.size(); ++i) {
+    if (servers[i].failure_domain == rack && !pool_.exit_status(NodeKind::kServer, i))
+      victims.emplace_back(NodeKind::kServer, i);
+  }
+  const std::size_t survivors = before.servers_up - victims.size();
+  for (std::size_t i = 0; i < pool_.count(NodeKind::kCoordinator); ++i) {
+    if (leader.starts_with(pool_.address(NodeKind::kCoordinator, i) + "@"))
+      victims.insert(victims.end(), {{NodeKind::kCoordinator, i}, {NodeKind::kEtcd, i}});
+  }
+  const auto silence = [&] {
+    for (const auto& [kind, index] : victims) ::kill(pool_.pid(kind, index), SIGSTOP);
+  };
+  const Instant lost = Clock::now() + 1s;
+  Outcome outcome = serve_through(silence, lost, report);
+  const auto repaired = [&](const ClusterStatus& now) {
+    return now.healthy && now.servers_up == survivors;
+  };
+  outcome.add(serve_until(repaired, lost, "repair_s", report).report());
+  for (const auto& [kind, index] : victims) pool_.kill(kind, index);
+  return report.set("longest_query_ms", outcome.longest_query_ms)
+      .set("longest_flush_ms", outcome.longest_flush_ms);
+}
+
+Report Phases::blackout() {
+  if (!pool_.options().server.disk) throw InvalidArgument("the phase `blackout` needs --disk");
+  const std::size_t servers_up = pool_.status().servers_up;
+  std::vector<std::pair<NodeKind, std::size_t>> nodes;
+  for (const NodeKind kind : {NodeKind::kEtcd, NodeKind::kCoordinator, NodeKind::kServer}) {
+    for (std::size_t i = 0; i < pool_.count(kind); ++i) {
+      if (!pool_.exit_status(kind, i)) nodes.emplace_back(kind, i);
+    }
+  }
+  const auto cut = [&] {
+    for (const auto& [kind, index] : nodes) ::kill(pool_.pid(kind, index), SIGKILL);
+    for (const auto& [kind, index] : nodes) pool_.restart(kind, index);
+  };
+  Report report;
+  const Instant cut_at = Clock::now() + 1s;
+  Outcome outcome = serve_through(cut, cut_at, report);
+  const auto whole = [&](const ClusterStatus& now) {
+    return now.healthy && now.servers_up == servers_up;
+  };
+  outcome.add(serve_until(whole, cut_at, "healthy_s", report).report());
+  return report.set("longest_query_ms", outcome.longest_query_ms);
 }
 
 Report Phases::join() {

@@ -21,6 +21,11 @@ class Phases {
   Report kill() { return fail(SIGKILL); }
   /// The server falls silent, as if its machine had vanished.
   Report pause() { return fail(SIGSTOP); }
+  /// The busiest server's rack falls silent, with the leader and a member of etcd.
+  Report lose_rack();
+  /// Every node is killed at once and started again. The page cache outlasts that, unlike a power
+  /// cut.
+  Report blackout();
   Report join();
   Report drain();
   Report fill();
@@ -32,6 +37,10 @@ class Phases {
   using Test = std::function<bool(const cluster::ClusterStatus&)>;
 
   Report fail(int signal);
+  /// How long the saves of `serve_through` take with no fault.
+  Report rehearse();
+  /// Serves through a fault, just after which every heap saves to all of its servers.
+  Outcome serve_through(const std::function<void()>& fault, Instant at, Report& report);
   /// Serves until the pool passes the test. Sets `name` to the seconds since `since`, if it does.
   Outcome serve_until(const Test& test, Instant since, const char* name, Report& report);
   /// The CPUs that each kind of process keeps busy during `work`.

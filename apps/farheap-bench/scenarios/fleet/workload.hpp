@@ -21,6 +21,7 @@ struct Workload {
     flags.add("--batch", batch, "Keys in a query");
     flags.add("--seconds", seconds, "How long each timed phase lasts");
     flags.add("--crowd", crowd, "The share of the pool's capacity that the `crowd` phase fills");
+    flags.add("--timeout", timeout, "How long a call waits for the pool");
     flags.add("--name", name, "The start of each heap's name");
   }
   unsigned heap_count() const { return heaps == 0 ? clients : heaps; }
@@ -33,6 +34,7 @@ struct Workload {
   unsigned batch = 16;
   double seconds = 5;
   double crowd = 0.9;
+  Duration timeout = std::chrono::seconds(30);
   std::string name = "fleet";
 };
 
