@@ -57,3 +57,15 @@ might have found it.
 The provider was later [replaced by the third option](stream-roles.md), once two threads had to use one connection.
 
 No test had ever reached a key update, which comes after 2^23 records. One now does.
+
+## Our own, for 256-bit VAES
+
+On an idle Zen 3, the cipher took 25% of the background thread at 12 M/s, and that thread was full. The processor has VAES, but ipsec-mb 1.3 and OpenSSL 3.0 use that only with AVX-512.
+
+| Option | Verdict |
+|---|---|
+| A later ipsec-mb, or BoringSSL | Debian 12 has neither with such code, and a user's build would silently lack it. |
+| The kernel's TLS, whose cipher has it | The kernel in use offers no `tls` protocol, and datagrams could not use it. |
+| **250 lines of intrinsics** | Chosen. GCM needs no table, and no branch on a secret, and a test compares it with OpenSSL at every length, and for 3,000 keys. |
+
+It is used only where ipsec-mb would have been, so a build without that still leaves all cryptography to OpenSSL. It also has no shared error code.

@@ -21,6 +21,7 @@ under its parent's keys.
 | Build and processor | AES-128-GCM comes from |
 |---|---|
 | x86-64, built with ipsec-mb (`libipsec-mb-dev`), on a processor with AES-NI | ipsec-mb, once its self-test has passed |
+| The same, on one with VAES but no AVX-512 | `gcm_vaes256.cpp`, which [is twice as fast there](../cipher.md#our-own-for-256-bit-vaes) |
 | Any other | OpenSSL |
 
 The bytes on the wire are the same, so peers may differ. OpenSSL makes each TLS handshake. Then, as with kernel TLS,

@@ -1,12 +1,13 @@
-// AES-128-GCM under one key, from whichever library is faster here. Not thread-safe.
+// AES-128-GCM under one key, by whichever code is fastest here. Not thread-safe.
 //
-// Both libraries give the same bytes, so two peers need not make the same choice.
+// All give the same bytes, so two peers need not make the same choice.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <memory>
 #include <string_view>
+#include <utility>
 
 #include "base/spin_lock.hpp"
 
@@ -25,6 +26,8 @@ class Gcm {
   static std::unique_ptr<Gcm> from_ipsec_mb(const Key& key);
   /// Whether this build has Intel's ipsec-mb, and the processor has the instructions that it needs.
   static bool has_ipsec_mb();
+  /// Null unless the processor has VAES.
+  static std::unique_ptr<Gcm> from_vaes256(const Key& key);
 
   Gcm() = default;
   Gcm(const Gcm&) = delete;
@@ -50,10 +53,16 @@ class Gcm {
  protected:
   /// ipsec-mb's. Asking the object would cost the very miss that prefetch() hides.
   static constexpr std::size_t kFootprintBytes = 1152;
+
+ private:
+  static bool has_avx512();
 };
 
+// A build without ipsec-mb leaves all cryptography to OpenSSL.
 inline std::unique_ptr<Gcm> Gcm::make(const Key& key) {
-  return has_ipsec_mb() ? from_ipsec_mb(key) : from_openssl(key);
+  if (!has_ipsec_mb()) return from_openssl(key);
+  std::unique_ptr<Gcm> own = has_avx512() ? nullptr : from_vaes256(key);
+  return own ? std::move(own) : from_ipsec_mb(key);
 }
 
 }  // namespace farheap::transport

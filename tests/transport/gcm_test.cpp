@@ -1,5 +1,8 @@
-// The two libraries behind Gcm against each other.
+// Each implementation of Gcm against OpenSSL's.
 #include "transport/gcm.hpp"
+
+#include <cstring>
+#include <vector>
 
 #include "link_fixture.hpp"
 
@@ -23,7 +26,9 @@ std::optional<std::string> open_with(Gcm& gcm, std::string_view header, std::str
 }
 
 TEST(GcmTest, RefusesAChangeToAnyBit) {
-  for (const auto& gcm : {Gcm::make(kGcmKey), Gcm::from_openssl(kGcmKey)}) {
+  for (const auto& gcm :
+       {Gcm::make(kGcmKey), Gcm::from_openssl(kGcmKey), Gcm::from_vaes256(kGcmKey)}) {
+    if (!gcm) continue;
     const std::string plain = random_bytes(300);
     const std::string whole = std::string(kGcmHeader) + seal_with(*gcm, kGcmHeader, plain);
     for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
@@ -35,16 +40,16 @@ TEST(GcmTest, RefusesAChangeToAnyBit) {
   }
 }
 
-class IpsecMbTest : public testing::Test {
+class FastGcmTest : public testing::TestWithParam<std::unique_ptr<Gcm> (*)(const Gcm::Key&)> {
  protected:
   void SetUp() override {
-    if (!Gcm::has_ipsec_mb()) GTEST_SKIP() << "this build or processor has no ipsec-mb";
+    if (!GetParam()(kGcmKey)) GTEST_SKIP() << "this build or processor lacks it";
   }
 };
 
-// Its code takes another path for nearly every count of blocks up to 96.
-TEST_F(IpsecMbTest, AgreesWithOpenSslAtEveryLengthAndAlignment) {
-  const auto fast = Gcm::from_ipsec_mb(kGcmKey);
+// ipsec-mb takes another path for nearly every count of blocks up to 96.
+TEST_P(FastGcmTest, AgreesWithOpenSslAtEveryLengthAndAlignment) {
+  const auto fast = GetParam()(kGcmKey);
   const auto reference = Gcm::from_openssl(kGcmKey);
   const std::string bytes = random_bytes(70'000);
   for (std::size_t size = 0; size < 66'000; size += size < 5000 ? 1 : 251) {
@@ -56,6 +61,29 @@ TEST_F(IpsecMbTest, AgreesWithOpenSslAtEveryLengthAndAlignment) {
     }
   }
 }
+
+TEST_P(FastGcmTest, AgreesWithOpenSslInPlaceForAnyKeyNonceAndHeader) {
+  const std::string bytes = random_bytes(20'000);
+  for (std::size_t trial = 0; trial < 3000; ++trial) {
+    Gcm::Key key{};
+    Gcm::Nonce nonce{};
+    std::memcpy(key.data(), &bytes[trial], key.size());
+    std::memcpy(nonce.data(), &bytes[5000 + trial], nonce.size());
+    const std::string header = bytes.substr(9000, trial % 601);
+    // They have no byte to spare, so that a sanitizer sees any access beyond them.
+    std::vector<char> text(&bytes[trial], &bytes[trial] + (trial * 7 % 1103));
+    std::vector<char> expected(text.size());
+    std::array<char, kTagBytes> tag{};
+    std::array<char, kTagBytes> expected_tag{};
+    const std::string_view input(text.data(), text.size());
+    Gcm::from_openssl(key)->seal(nonce, header, input, expected.data(), expected_tag.data());
+    GetParam()(key)->seal(nonce, header, input, text.data(), tag.data());
+    ASSERT_TRUE(text == expected && tag == expected_tag) << trial;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, FastGcmTest, testing::Values(Gcm::from_ipsec_mb, Gcm::from_vaes256),
+                         [](const auto& each) { return each.index == 0 ? "IpsecMb" : "Vaes256"; });
 
 }  // namespace
 }  // namespace farheap::transport
