@@ -45,7 +45,7 @@ endforeach()
 install(FILES packaging/farheap-coordinator.service packaging/farheap-server.service
         DESTINATION lib/systemd/system)
 install(FILES packaging/farheap.sysusers DESTINATION lib/sysusers.d RENAME farheap.conf)
-install(FILES packaging/alerts.yml packaging/needrestart.conf
+install(FILES packaging/alerts.yml packaging/dashboard.json packaging/needrestart.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/farheap)
 
 if(PROJECT_IS_TOP_LEVEL)
@@ -58,7 +58,9 @@ if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
   # A memory server needs none of these. `farheap cluster up` and linking the library do.
   set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
-      "etcd-server, libabsl-dev, libboost-context-dev, libcsv-dev, libfmt-dev, libisal-dev, libssl-dev")
+      "etcd-server, libabsl-dev, libboost-context-dev, libcsv-dev, libfmt-dev, libisal-dev, libssl-dev"
+      "prometheus-cpp-dev")
+  list(JOIN CPACK_DEBIAN_PACKAGE_RECOMMENDS ", " CPACK_DEBIAN_PACKAGE_RECOMMENDS)
   if(FARHEAP_HAVE_IPSEC_MB)
     string(APPEND CPACK_DEBIAN_PACKAGE_RECOMMENDS ", libipsec-mb-dev")
   endif()

@@ -23,5 +23,6 @@
 #include "farheap/set.hpp"
 #include "farheap/shared_ptr.hpp"
 #include "farheap/task.hpp"
+#include "farheap/trace.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "farheap/vector.hpp"

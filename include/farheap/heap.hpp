@@ -62,6 +62,10 @@ struct HeapOptions {
   /// pool's `owner_timeout`. If it was only paused or cut off, it loses its writes since its last
   /// flush. Without this, the heap of a dead machine needs `farheap heap release`.
   std::optional<Milliseconds> replace_silent_owner_after;
+  /// Serves the heap's metrics for Prometheus, at `/metrics` on this IPv4 `HOST:PORT`, with no
+  /// authentication. Heaps may share an address. The port stays open until the process ends, and
+  /// the HTTP library makes the process ignore `SIGPIPE`.
+  std::string metrics_listen;
 };
 
 /// A handle to objects in an `ObjectSpace`, which can therefore be a root.
@@ -86,7 +90,7 @@ class Heap {
   static Heap open(std::string_view name, const HeapOptions& options = {});
   /// Opens the current version of what `publish` has given that name, or throws `NotFound`. Any
   /// number of processes may. The version never changes, and a write throws `UsageError`. Of the
-  /// options, only `pool`, `key_file`, `timeout` and `runtime` count.
+  /// options, only `pool`, `key_file`, `timeout`, `runtime` and `metrics_listen` count.
   static Heap open_published(std::string_view name, const HeapOptions& options = {});
   /// Opens the current version beside this one, or gives nothing if this is it. It asks the pool,
   /// and works after `Fenced` too.
@@ -159,6 +163,7 @@ class Heap {
           detail::add_value<T>(opened(), *detail::Expiring(value),
                                [&](std::string_view bytes) { id = make_bytes(bytes); });
         });
+    detail::MeteredAccess::note_made<T>(id);
     return Ptr<T>(id);
   }
   /// If it throws, the value keeps what it owns.
@@ -168,6 +173,7 @@ class Heap {
     ObjectId id;
     detail::add_value<T>(opened(), *detail::Expiring(value),
                          [&](std::string_view bytes) { id = make_bytes(bytes); });
+    detail::MeteredAccess::note_made<T>(id);
     return Ptr<T>(id);
   }
   /// Visits every object that has not been freed, whether or not a root reaches it. After a crash,

@@ -61,7 +61,10 @@ class Ptr : public Reference<Ptr<T>, T> {
 
   ObjectSpace space() const { return detail::objects_of(id_); }
   std::string_view key() const { return id_.key(); }
-  ReadPin pin(Access access) const { return detail::read_object(id_, access); }
+  ReadPin pin(Access access) const {
+    const auto metered = detail::MeteredAccess::through<T>(*this);
+    return detail::read_object(id_, access);
+  }
 
  private:
   ObjectId id_;

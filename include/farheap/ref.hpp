@@ -7,6 +7,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "farheap/detail/metered_access.hpp"
 #include "farheap/detail/plain_reads.hpp"
 #include "farheap/guards.hpp"
 #include "farheap/object_space.hpp"
@@ -51,6 +52,7 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
       WritePin pin = pin_existing(Access::kNormal);
       detail::assign_pinned<T>(pin, value);
     } else {
+      const auto metered = detail::MeteredAccess::through<T>(self());
       std::string scratch;
       // One expression, since the bytes may be those of a temporary that `value` converts to.
       if (!self().space().replace(self().key(), Stored<T>::bytes(value, scratch)))
@@ -91,6 +93,7 @@ class Reference {  // NOLINT(bugprone-crtp-constructor-accessibility)
  private:
   const Self& self() const { return static_cast<const Self&>(*this); }
   WritePin pin_existing(Access access) const {
+    const auto metered = detail::MeteredAccess::through<T>(self());
     WritePin pin = self().space().write(self().key(), access);
     if (!pin.exists()) detail::throw_no_object();
     return pin;

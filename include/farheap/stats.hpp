@@ -1,12 +1,44 @@
 // What `Heap::stats()` reports. Counts run from the opening of the heap.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <chrono>
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 namespace farheap {
+
+/// A histogram of the times from asking to answer.
+struct MissTimes {
+  static constexpr std::size_t kBuckets = 16;
+  /// From 10 µs, doubling. The last bucket also has all longer times.
+  static constexpr std::chrono::nanoseconds upper_bound(std::size_t bucket) {
+    return std::chrono::microseconds(std::int64_t{10} << bucket);
+  }
+  static constexpr std::size_t bucket_of(std::chrono::nanoseconds time) {
+    const auto ns = static_cast<std::uint64_t>(std::max<std::int64_t>(time.count() - 1, 0));
+    const auto first_ns = static_cast<std::uint64_t>(upper_bound(0).count());
+    return std::min(static_cast<std::size_t>(std::bit_width(ns / first_ns)), kBuckets - 1);
+  }
+
+  std::array<std::uint64_t, kBuckets> counts{};
+  std::chrono::nanoseconds sum{0};
+
+  MissTimes& operator+=(const MissTimes& other) {
+    for (std::size_t i = 0; i < kBuckets; ++i) counts[i] += other.counts[i];
+    sum += other.sum;
+    return *this;
+  }
+  std::uint64_t count() const {
+    std::uint64_t all = 0;
+    for (const std::uint64_t each : counts) all += each;
+    return all;
+  }
+};
 
 struct ContainerStats {
   /// The root's name. Objects behind `Ptr`s are "(objects)", and temporaries "(temporary)".
@@ -21,6 +53,10 @@ struct ContainerStats {
   std::uint64_t dirty_bytes = 0;
   /// Time that calls waited for local room, credit or write-back.
   std::chrono::nanoseconds time_paced{0};
+  /// These two divide the misses that have been answered. The first are those that an access, a
+  /// batch or a pipeline needed at once. The program or the library started the rest ahead of need.
+  MissTimes demand_misses{};
+  std::uint64_t prefetches = 0;
 
   ContainerStats& operator+=(const ContainerStats& other) {
     accesses += other.accesses;
@@ -29,8 +65,13 @@ struct ContainerStats {
     write_backs += other.write_backs;
     dirty_bytes += other.dirty_bytes;
     time_paced += other.time_paced;
+    demand_misses += other.demand_misses;
+    prefetches += other.prefetches;
     return *this;
   }
+  /// Accesses that started no fetch, since the object was local or had been prefetched.
+  std::uint64_t hits() const { return accesses - std::min(accesses, demand_misses.count()); }
+  /// Here a prefetch counts as a miss.
   double hit_ratio() const {
     if (misses >= accesses) return 0;
     return 1 - static_cast<double>(misses) / static_cast<double>(accesses);
@@ -41,6 +82,14 @@ struct ContainerStats {
 };
 
 struct HeapStats {
+  static constexpr std::array<double, 4> kBudgetFactors = {0.5, 1, 2, 4};
+
+  /// Estimates the fetches for each access, prefetches included, had the runtime had this budget.
+  /// Throws `InvalidArgument` unless that is from half to four times `budget_bytes`.
+  double miss_ratio_at(std::uint64_t other_budget_bytes) const;
+  /// The same for only the accesses since an earlier call of `stats()` on the same open heap.
+  double miss_ratio_at(std::uint64_t other_budget_bytes, const HeapStats& since) const;
+
   std::vector<ContainerStats> containers;
   ContainerStats total;
 
@@ -59,6 +108,8 @@ struct HeapStats {
   std::uint64_t bytes_received = 0;
   /// The credit that all copies of this heap use, as last reported.
   std::uint64_t pool_bytes = 0;
+  /// What `miss_ratio_at` goes by: the misses of a model of eviction, at each of `kBudgetFactors`.
+  std::array<std::uint64_t, kBudgetFactors.size()> modelled_misses{};
 };
 
 /// What is resident for one heap.

@@ -20,14 +20,14 @@ V = TypeVar("V")
 def open(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "", create: bool = True,
          budget_bytes: int = 0, timeout: float = 30, flush_interval: float = 0,
          wait_for_owner: float | None = None, ask_for_handover: bool = False,
-         take_over: bool = False) -> "Heap":
+         take_over: bool = False, metrics_listen: str = "") -> "Heap":
     """Opens or makes a heap, which one process owns at a time. Times are in seconds.
 
     `pool`, `key_file` and the budget default to FARHEAP_POOL, FARHEAP_KEY_FILE and FARHEAP_BUDGET.
     The other options are those of `HeapOptions` in farheap/heap.hpp.
     """
     heap = _core.Heap(name, pool, os.fspath(key_file), create, budget_bytes, timeout,
-                      flush_interval, wait_for_owner, ask_for_handover, take_over)
+                      flush_interval, wait_for_owner, ask_for_handover, take_over, metrics_listen)
     if multiprocessing.parent_process() is not None:
         multiprocessing.util.Finalize(None, _close_in_worker, (name, heap.closer()), exitpriority=0)
     return Heap(name, heap)
@@ -119,6 +119,10 @@ class Heap:
     def stats(self) -> dict[str, int]:
         """Counts of accesses, misses and bytes since the heap was opened."""
         return self._heap.stats()
+
+    def miss_ratio_at(self, budget_bytes: int) -> float:
+        """Estimates the fetches for each access, at half to four times the present budget."""
+        return self._heap.miss_ratio_at(budget_bytes)
 
     def __enter__(self) -> "Heap":
         return self

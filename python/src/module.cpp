@@ -51,14 +51,16 @@ void translate(std::exception_ptr thrown) {
 
 OpenHeap open_heap(std::string name, std::string pool, std::string key_file, bool create,
                    std::size_t budget_bytes, Seconds timeout, Seconds flush_interval,
-                   std::optional<Seconds> wait_for_owner, bool ask_for_handover, bool take_over) {
+                   std::optional<Seconds> wait_for_owner, bool ask_for_handover, bool take_over,
+                   std::string metrics_listen) {
   HeapOptions options{.pool = std::move(pool),
                       .key_file = std::move(key_file),
                       .create = create,
                       .take_over = take_over,
                       .timeout = milliseconds_of(timeout),
                       .ask_for_handover = ask_for_handover,
-                      .flush_interval = milliseconds_of(flush_interval)};
+                      .flush_interval = milliseconds_of(flush_interval),
+                      .metrics_listen = std::move(metrics_listen)};
   if (wait_for_owner) options.wait_for_owner = milliseconds_of(*wait_for_owner);
   if (budget_bytes != 0) options.runtime = Runtime({.budget_bytes = budget_bytes});
   return long_call([name = std::move(name), options](const auto& /*stop*/) {
@@ -95,6 +97,10 @@ py::dict stats_of(const OpenHeap& open) {
   return counts;
 }
 
+double miss_ratio_at(const OpenHeap& open, std::uint64_t budget_bytes) {
+  return short_call([&] { return open.heap->stats().miss_ratio_at(budget_bytes); });
+}
+
 py::list roots_of(std::string name, std::string pool, std::string key_file) {
   const HeapOptions options{.pool = std::move(pool), .key_file = std::move(key_file)};
   const auto roots = long_call([name = std::move(name), options](const auto& /*stop*/) {
@@ -124,7 +130,8 @@ PYBIND11_MODULE(_core, module) {
       .def("destroy", waiting(&Heap::destroy))
       .def("root_names", waiting(&Heap::root_names))
       .def("remove_root", waiting<std::string>(&Heap::remove_root))
-      .def("stats", &stats_of);
+      .def("stats", &stats_of)
+      .def("miss_ratio_at", &miss_ratio_at);
   module.def("roots_of", &roots_of);
   bind_expressions(module);
   bind_frames(module);

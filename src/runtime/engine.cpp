@@ -284,7 +284,8 @@ Entry* Engine::try_allocate(const Allocation& wanted) {
 }
 
 std::size_t Engine::bytes_beside_index(std::size_t index_bytes) const {
-  const std::size_t fixed = index_bytes + fetches_.bytes() + write_back_.allowance_bytes() +
+  const std::size_t fixed = index_bytes + fetches_.bytes() + models_.bytes() +
+                            write_back_.allowance_bytes() +
                             static_cast<std::size_t>(store_.log.reserve_bytes(Urgency::kNormal));
   return store_.arena.limit_bytes() - std::min(fixed, store_.arena.limit_bytes());
 }

@@ -22,6 +22,7 @@
 #include "runtime/memory/sweeper.hpp"
 #include "runtime/memory/write_back_room.hpp"
 #include "runtime/memory/write_pacer.hpp"
+#include "runtime/meters/budget_models.hpp"
 #include "runtime/partitions/roster.hpp"
 #include "runtime/partitions/turn.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -109,6 +110,7 @@ class Engine final : public Backlog, private Job {
   Roster& roster() { return roster_; }
   Store& store() { return store_; }
   FetchPool& fetches() { return fetches_; }
+  BudgetModels& models() { return models_; }
   Background& background() { return background_; }
   bool is_inherited() const { return process_.is_inherited(); }
 
@@ -150,6 +152,7 @@ class Engine final : public Backlog, private Job {
   alignas(kCacheLineBytes) std::atomic<Pressure> eviction_pressure_{0};
   std::atomic<Pressure> sending_pressure_{0};
   alignas(kCacheLineBytes) FetchPool fetches_;
+  BudgetModels models_{store_.arena, limit_.most_bytes()};
   alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
   std::atomic<std::size_t> lent_bytes_{0};
   /// When an allocation last found no room with nothing left to save, and when one gave up so.

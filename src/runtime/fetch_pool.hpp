@@ -28,6 +28,9 @@ class CoreSpace;
 /// Who may answer a fetch. See own_fetches.hpp for all but the first.
 enum class Hold : std::uint8_t { kShared, kOwn, kBeingRead, kLost };
 
+/// What a fetch counts as. One that is ruled out never goes to the pool.
+enum class FetchKind : std::uint8_t { kDemand, kPrefetch, kRuledOut };
+
 struct alignas(kCacheLineBytes) Fetch : client::Read {
   bool is_for_anyone() const { return hold.load() == Hold::kShared; }
   bool is_being_read() const { return hold.load() == Hold::kBeingRead; }
@@ -54,6 +57,7 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   Queue queue = Queue::kProbation;
   /// How many earlier fetches of its object were given up because a thread had stopped.
   std::atomic<std::uint8_t> restarts{0};
+  FetchKind kind = FetchKind::kDemand;
   FetchEnd end;
 };
 static_assert(sizeof(Fetch) == 2 * kCacheLineBytes);

@@ -38,7 +38,8 @@ StoreCounters FarheapStore::counters() const {
           .bytes = stats.bytes_sent + stats.bytes_received,
           .hedged_reads = stats.hedged_reads,
           .miss_s = to_seconds(stats.total.miss_time),
-          .paced_s = to_seconds(stats.total.time_paced)};
+          .paced_s = to_seconds(stats.total.time_paced),
+          .heap = stats};
 }
 
 }  // namespace farheap::bench

@@ -31,6 +31,8 @@ Report RunResult::report(bool each_second) const {
       .set("unserved_queries", tally.unserved)
       .set("flush_max_ms", to_ms(longest_flush))
       .set("miss_ratio", miss_ratio())
+      .set("budget_bytes", counters.heap.budget_bytes)
+      .set("miss_ratio_at_twice_budget", counters.miss_ratio_at_twice_budget)
       .set("mean_miss_us", counters.miss_s * 1e6 / misses)
       .set("write_backs_per_access", per_access(counters.write_backs))
       .set("packets_per_access", per_access(packets))

@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 
+#include "farheap/stats.hpp"
 #include "job/checker.hpp"
 #include "job/query_line.hpp"
 
@@ -59,6 +60,10 @@ struct StoreCounters {
   std::uint64_t hedged_reads = 0;
   double miss_s = 0;
   double paced_s = 0;
+  /// With no budget, unless it is farheap.
+  HeapStats heap;
+  /// Only for the time between two readings.
+  double miss_ratio_at_twice_budget = 0;
 };
 
 class Traffic;

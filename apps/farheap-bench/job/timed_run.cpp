@@ -257,12 +257,16 @@ void run_event(Stage& stage) {
 }
 
 StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
+  const std::uint64_t budget_bytes = now.heap.budget_bytes;
   return {.misses = now.misses - before.misses,
           .write_backs = now.write_backs - before.write_backs,
           .bytes = now.bytes - before.bytes,
           .hedged_reads = now.hedged_reads - before.hedged_reads,
           .miss_s = now.miss_s - before.miss_s,
-          .paced_s = now.paced_s - before.paced_s};
+          .paced_s = now.paced_s - before.paced_s,
+          .heap = now.heap,
+          .miss_ratio_at_twice_budget =
+              budget_bytes == 0 ? 0 : now.heap.miss_ratio_at(2 * budget_bytes, before.heap)};
 }
 
 }  // namespace

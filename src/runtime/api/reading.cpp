@@ -17,7 +17,9 @@ ObjectSpace Reading::lend_temporary() {
   } catch (const Fenced&) {
     destroy_scratch();  // This process was silent for too long.
   }
-  return scratch_.emplace(Heap::open(protocol::unfinished_name(random_id()), options_))
+  HeapOptions options = options_;
+  options.metrics_listen.clear();
+  return scratch_.emplace(Heap::open(protocol::unfinished_name(random_id()), options))
       .temporary_space();
 }
 

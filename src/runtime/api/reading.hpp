@@ -19,7 +19,8 @@ class Reading final : public TemporaryLender {
       : options_{.pool = options.pool,
                  .key_file = options.key_file,
                  .timeout = options.timeout,
-                 .runtime = options.runtime} {}
+                 .runtime = options.runtime,
+                 .metrics_listen = options.metrics_listen} {}
 
   const HeapOptions& options() const { return options_; }
   ObjectSpace lend_temporary() override;

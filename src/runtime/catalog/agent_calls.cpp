@@ -15,6 +15,7 @@
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/pending.hpp"
+#include "runtime/interface/traces.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -155,7 +156,10 @@ class AgentCalls {
   void finish_one() {
     Call call = std::move(calls_.front());
     calls_.pop_front();
-    const client::AgentPage page = call.page.take();
+    const client::AgentPage page = [&] {
+      const TracedWait traced(space_, 1);
+      return call.page.take();
+    }();
     pause_point("agent.took_page");
     check_not_removed(space_);  // To a server, a removed container is an empty one.
     const OldValues::Page hashes{call.work.shard, call.work.from_hash, page.next_hash};

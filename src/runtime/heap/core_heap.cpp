@@ -569,6 +569,7 @@ HeapStats CoreHeap::stats() {
   }
   stats.budget_bytes = engine_->store().arena.limit_bytes();
   stats.committed_bytes = engine_->store().arena.committed_bytes();
+  meters_.report_models(stats);
   const client::LinkStats datagrams = fetcher_.stats();
   const client::SessionStats streams = session_->stats();
   stats.datagrams_sent = datagrams.requests;

@@ -20,6 +20,7 @@
 #include "runtime/heap/foreign_objects.hpp"
 #include "runtime/heap/foreign_pointers.hpp"
 #include "runtime/heap/heap_credit.hpp"
+#include "runtime/heap/heap_meters.hpp"
 #include "runtime/heap/journal_credit.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
@@ -193,6 +194,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   }
   Engine& engine() const { return *engine_; }
   const ShardDeal& deal() const { return deal_; }
+  HeapMeters& meters() { return meters_; }
   Fetcher& fetcher() { return fetcher_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
@@ -248,6 +250,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const std::string name_;
   const Duration timeout_;
   ShardDeal deal_{engine_->roster().partitions()};
+  HeapMeters meters_{engine_->store()};
   Fetcher fetcher_;
   LostShards lost_shards_;
   /// It outlasts `close`, for the calls that other threads are still in.

@@ -234,6 +234,13 @@ class CoreSpace final : public Space, public SavedContainer {
   [[gnu::always_inline]] void count_access(const PinTable& pins, std::uint64_t count = 1) {
     counters_.count_access(pins.thread().thread_number(), count);
   }
+  bool is_sampled(std::uint64_t hash) const { return engine_.models().is_sampled(hash); }
+  /// Shows an access to the models of other budgets, if its key is in their sample.
+  [[gnu::always_inline]] void sample(std::uint64_t hash, const Entry& pinned, Touch touch) {
+    if (is_sampled(hash)) [[unlikely]]
+      play_sample(hash, pinned.bytes(), touch);
+  }
+  void play_sample(std::uint64_t hash, std::size_t entry_bytes, Touch touch) noexcept;
   ContainerStats stats() const;
   std::uint64_t dirty_bytes() const;
 
@@ -254,6 +261,12 @@ class CoreSpace final : public Space, public SavedContainer {
     PinTable::Pin pin;
   };
 
+  /// For a lookup that needs the value. Returns `pinned`.
+  Pinned sampled(const Lookup& lookup, Pinned pinned) {
+    if (pinned.pin < kCleared)
+      sample(lookup.hash, *pinned.entry, use_or_once(lookup.counts_as_use));
+    return pinned;
+  }
   Pinned try_pin(PinTable& pins, const Lookup& lookup, bool insist);
   /// The same, out of line and without insisting.
   Pinned try_pin_once(PinTable& pins, const Lookup& lookup);
@@ -271,8 +284,10 @@ class CoreSpace final : public Space, public SavedContainer {
   Pinned pin_fetched(PinTable& pins, Lookup lookup, Access access);
   ReadPin read_named(std::string_view key, Access access);
   /// A `Key` is a number or a string view.
-  template <class Key>
+  template <bool kIsSampled = false, class Key>
   ReadPin read_any(Key key, Access access);
+  template <class Key>
+  ReadPin read_unfound(Key key, Access access);
   template <class Key>
   ReadPin read_counted(Key key, Access access, Entry& entry, HazardSlot& hazard);
   template <class Key>

@@ -1,5 +1,8 @@
 #include "runtime/heap/counters.hpp"
 
+#include <algorithm>
+#include <chrono>
+
 namespace farheap::runtime {
 namespace {
 
@@ -27,6 +30,25 @@ void SpaceCounters::spread() {
   spread_ = std::vector<Counters>(kLanes);
   lanes_ = spread_.data();
   mask_ = kLanes - 1;
+}
+
+ContainerStats SpaceCounters::stats() const {
+  using std::chrono::nanoseconds;
+  ContainerStats stats;
+  const auto add_times = [&](const Counters& lane) {
+    for (std::size_t i = 0; i < MissTimes::kBuckets; ++i)
+      stats.demand_misses.counts[i] += lane.demand_misses[i];
+  };
+  add_times(first_);
+  std::ranges::for_each(spread_lanes(), add_times);
+  stats.demand_misses.sum = nanoseconds(sum(&Counters::demand_ns));
+  stats.prefetches = sum(&Counters::prefetches);
+  stats.write_backs = sum(&Counters::write_backs);
+  stats.accesses = sum(&Counters::accesses);
+  stats.misses = sum(&Counters::misses);
+  stats.miss_time = stats.demand_misses.sum + nanoseconds(sum(&Counters::prefetch_ns));
+  stats.time_paced = nanoseconds(sum(&Counters::paced_ns));
+  return stats;
 }
 
 std::uint64_t SpaceCounters::scaled_sum(IndexedCount Counters::* field, SpaceIndex index) const {

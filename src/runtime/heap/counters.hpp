@@ -1,13 +1,17 @@
 // What one container counts. A busy container gives each thread lines of its own. Thread-safe.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "base/spin_lock.hpp"
+#include "farheap/stats.hpp"
+#include "runtime/fetch_pool.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/entry.hpp"
 
@@ -52,11 +56,20 @@ struct alignas(kCacheLineBytes) Counters {
     return accesses.load(std::memory_order_relaxed) <
            last_write.load(std::memory_order_relaxed) + kRecentAccesses;
   }
+  void count_answer(FetchKind kind, Duration time) {
+    if (kind == FetchKind::kDemand) [[likely]] {
+      add_unshared<std::uint64_t>(demand_misses[MissTimes::bucket_of(time)], 1);
+      add_unshared(demand_ns, time.count());
+    } else if (kind == FetchKind::kPrefetch) {
+      add_unshared<std::uint64_t>(prefetches, 1);
+      add_unshared(prefetch_ns, time.count());
+    }
+  }
 
   std::atomic<std::uint64_t> accesses{0};
   std::atomic<std::uint64_t> last_write{0};
   std::atomic<std::uint64_t> misses{0};
-  std::atomic<std::int64_t> miss_ns{0};
+  std::atomic<std::int64_t> demand_ns{0};
   std::atomic<std::int64_t> dirty_bytes{0};
   /// These three are exact.
   std::atomic<std::int64_t> references{0};
@@ -69,6 +82,9 @@ struct alignas(kCacheLineBytes) Counters {
   /// For the container's `ChangeGate`.
   std::atomic<std::uint64_t> gate_entries{0};
   std::atomic<std::uint64_t> gate_exits{0};
+  std::atomic<std::uint64_t> prefetches{0};
+  std::atomic<std::int64_t> prefetch_ns{0};
+  std::array<std::atomic<std::uint64_t>, MissTimes::kBuckets> demand_misses{};
 };
 
 class SpaceCounters {
@@ -96,6 +112,8 @@ class SpaceCounters {
     for (const Counters& lane : spread_lanes()) total += (lane.*field).load();
     return total;
   }
+  /// With no name.
+  ContainerStats stats() const;
   /// Whether an object was resident at some moment of the call. This and the next hold only if
   /// the index is still the container's afterwards.
   bool has_resident_objects(SpaceIndex index) const;

@@ -14,6 +14,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/upkeep.hpp"
+#include "runtime/interface/traces.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -78,6 +79,7 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
                                      ? client::kCommonLane
                                      : reader_.choose_lane(thread, pace, now);
   bool all_started = true;
+  std::uint64_t sent = 0;
   while (all_started && !objects.empty()) {
     const std::span some = objects.first(std::min(objects.size(), kStartsAtOnce));
     std::array<Start, kStartsAtOnce> starts;  // NOLINT(*-member-init)
@@ -87,6 +89,7 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
     for (std::size_t i = 0; i < some.size(); ++i) {
       const auto& [its_lane, outcome, generation, fetch] = starts[i];
       all_started &= outcome != Outcome::kNoFetchFree;
+      sent += outcome == Outcome::kStarted ? 1 : 0;
       if (outcome != Outcome::kPresent && fetch != nullptr)
         pins.lookahead().add(engine_.fetches().id(),
                              {some[i].hash, &fetch->end, generation, its_lane});
@@ -94,6 +97,8 @@ bool Fetcher::start_and_send(CoreSpace& space, std::span<const Wanted> objects, 
     objects = objects.subspan(some.size());
   }
   if (!is_for_keepers) reader_.send_ready(now, pace, lane);
+  if (pins.traces().any() && sent != 0) [[unlikely]]
+    pins.traces().add(space.name(), {.round_trips = 1, .objects = sent});
   return all_started;
 }
 
@@ -156,6 +161,7 @@ void Fetcher::note_miss(CoreSpace& space, std::uint64_t hash, Instant now) {
 
 void Fetcher::await(CoreSpace& space, std::string_view key, std::uint64_t hash, Access access,
                     std::optional<Patience>& patience, Instant latest) {
+  const TracedWait traced(space);
   const Instant now = Clock::now();
   if (!patience) {
     note_miss(space, hash, now);
@@ -343,11 +349,17 @@ void Fetcher::prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, clie
   fetch.space = &space;
   fetch.most_bytes = static_cast<std::uint32_t>(std::min(object.most_bytes, kMaxObjectBytes));
   fetch.luck = Admission::luck_of(object.hash);
+  const bool is_ahead = object.is_ahead || object.is_neighbour || object.was_hot;
+  fetch.kind = is_ahead ? FetchKind::kPrefetch : FetchKind::kDemand;
 }
 
-bool Fetcher::is_ruled_out(const Fetch& fetch) {
-  return store_.evicted.rules_out(store_.record_of(fetch.space->index()), fetch.hash) &&
-         !heap_.outbox().has_failed();
+bool Fetcher::is_ruled_out(Fetch& fetch) {
+  if (!store_.evicted.rules_out(store_.record_of(fetch.space->index()), fetch.hash) ||
+      heap_.outbox().has_failed()) {
+    return false;
+  }
+  fetch.kind = FetchKind::kRuledOut;
+  return true;
 }
 
 // A locked instruction waits for every earlier store, so each step is taken for all of them.

@@ -37,6 +37,8 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     bool is_neighbour = false;
     /// The heap's last owner had it resident, so it skips probation. It goes for the whole call.
     bool was_hot = false;
+    /// No access needs it yet.
+    bool is_ahead = false;
   };
 
   Fetcher(CoreHeap& heap, Engine& engine);
@@ -154,7 +156,7 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   static void prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, client::LaneIndex lane,
                       Instant now);
   /// For a fetch that has its slot: whether the pool surely has no such object.
-  bool is_ruled_out(const Fetch& fetch);
+  bool is_ruled_out(Fetch& fetch);
   void claim_slot(CoreSpace& space, Start& start, Instant now);
   /// What the key's slot holds, or zero.
   std::uint64_t content_for(const CoreSpace& space, std::string_view key, std::uint64_t hash);

@@ -91,12 +91,11 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
   for (auto next = arrivals.begin(); next != arrivals.end();) {
     CoreSpace* const space = next->fetch->space;
     Counters& counters = space->counters(pins);
-    Duration waited{};
     std::int64_t not_indexed = 0;
     const auto end = std::find_if(next, arrivals.end(),
                                   [&](const Arrival& each) { return each.fetch->space != space; });
-    for (const Arrival& each : std::span(next, end)) waited += now - each.fetch->started;
-    add_unshared(counters.miss_ns, waited.count());
+    for (const Arrival& each : std::span(next, end))
+      counters.count_answer(each.fetch->kind, now - each.fetch->started);
     for (; next != end; ++next) {
       if (!try_put_in_index(*next, counters)) ++not_indexed;
     }

@@ -11,6 +11,7 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/found_key.hpp"
+#include "runtime/interface/traces.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap {
@@ -23,6 +24,8 @@ using runtime::Scheduler;
 // Loading objects all at once would stall on the processor's queue of misses, and leave hot ones
 // time to be taken back by other cores. So a visit loads the one that comes this much later.
 constexpr std::size_t kKeysLoadedAhead = 5;
+// No visits follow a prefetch.
+constexpr std::size_t kKeysLoadedByPrefetch = KeyBatch::kMostKeys;
 
 constexpr std::uint64_t first_bits(std::size_t count) {
   return count >= KeyBatch::kMostKeys ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
@@ -42,7 +45,7 @@ std::uint64_t runtime::CoreSpace::prefetch(std::span<const std::string_view> key
     KeyBatch batch;
     const std::size_t count = std::min(keys.size() - at, KeyBatch::kMostKeys);
     batch.space_ = this;
-    batch.find_or_fetch(keys.subspan(at, count), access, most_bytes, count);
+    batch.find_or_fetch(keys.subspan(at, count), access, most_bytes, kKeysLoadedByPrefetch);
     if (at == 0) first_remote = batch.remote_;
   }
   return first_remote;
@@ -107,7 +110,10 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     }
     remote_ |= std::uint64_t{1} << i;
     if (slot == nullptr && keys[i].size() <= kMaxKeyBytes)
-      missing.push_back({keys[i], hashes[i], most_bytes});
+      missing.push_back({.key = keys[i],
+                         .hash = hashes[i],
+                         .most_bytes = most_bytes,
+                         .is_ahead = loaded_keys == kKeysLoadedByPrefetch});
   }
   if (!missing.empty()) space_->heap().fetcher().prefetch(*space_, missing, access);
 }
@@ -161,7 +167,10 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   }
   if (!local_first || remote_ == 0) return;
   FoundKey::of_this_thread.space = nullptr;
-  space_->heap().fetcher().await_prefetched();
+  {
+    const runtime::TracedWait traced(*space_);
+    space_->heap().fetcher().await_prefetched();
+  }
   for (std::uint64_t bits = remote_; bits != 0;) visit(take_lowest(bits));
 }
 

@@ -127,21 +127,19 @@ void OwnFetches::expect(std::span<client::Read* const> reads) {
 void OwnFetches::answered(std::span<const client::Answer> answers, Instant now) {
   pause_point("direct.answered");
   const bool lets_pass = store_.admission.lets_pass();
-  Duration waited{};
+  Counters& counters = space_.counters(Scheduler::pins());
   staying_.clear();
   for (const client::Answer& answer : answers) {
     Fetch& fetch = as_fetch(*answer.read);
     fetcher_.choose_queue(fetch, answer.value.size());
     if (lets_pass && fetch.may_pass && fetch.queue == Queue::kProbation && answer.exists &&
         try_keep_at_hand(fetch, answer.value)) {
-      waited += now - fetch.started;
+      counters.count_answer(fetch.kind, now - fetch.started);
       continue;
     }
     ended_.push_back(fetch.place);
     if (fetch.try_change_own_to(Hold::kShared)) staying_.push_back(answer);
   }
-  Counters& counters = space_.counters(Scheduler::pins());
-  add_unshared(counters.miss_ns, waited.count());
   if (staying_.empty()) return;
   counters.references += std::ssize(staying_);
   fetcher_.make_resident(staying_, now);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/traces.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -99,6 +100,7 @@ Pending<KeptPage> Scan::send(Asked& asked, PageKeeper::Purpose purpose) {
 
 KeptPage Scan::receive(Asked& asked) {
   const auto await = [&](const Pending<KeptPage>& pending) {
+    const TracedWait traced(space_, 1);
     KeptPage page = pending.take();
     const bool is_large = page.whole_bytes > sizes_.most_small_bytes();
     if (!asked.request.keys_only && (is_large || !page.is_dropped)) sizes_.note(page.whole_bytes);

@@ -344,12 +344,14 @@ void CoreSpace::refuse_calls_in_child() {
   if (attachment_) attachment_->refuse_calls();
 }
 
+[[gnu::noinline]] void CoreSpace::play_sample(std::uint64_t hash, std::size_t entry_bytes,
+                                              Touch touch) noexcept {
+  engine_.models().play(hash, entry_bytes, touch, heap_.meters().modelled_misses());
+}
+
 ContainerStats CoreSpace::stats() const {
-  ContainerStats stats{.name = name_, .write_backs = counters_.sum(&Counters::write_backs)};
-  stats.accesses = counters_.sum(&Counters::accesses);
-  stats.misses = counters_.sum(&Counters::misses);
-  stats.miss_time = std::chrono::nanoseconds(counters_.sum(&Counters::miss_ns));
-  stats.time_paced = std::chrono::nanoseconds(counters_.sum(&Counters::paced_ns));
+  ContainerStats stats = counters_.stats();
+  stats.name = name_;
   stats.dirty_bytes = dirty_bytes();
   return stats;
 }

@@ -66,6 +66,7 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
     if (pinned.pin != kMissing) {
       pin = make_write_pin(pins, pinned);
       check_writable(key);
+      sample(lookup.hash, *pinned.entry, Touch::kStore);
       const bool moves =
           value ? must_move(pins, *pinned.entry) : pins.has_readers_of(*pinned.entry);
       if (moves && !move_or_let_go(pin)) continue;
@@ -110,6 +111,7 @@ WritePin CoreSpace::put(Headroom& headroom, std::string_view value) {
   if (const Pinned pinned = pin_resident(pins, lookup, false); pinned.pin != kMissing) {
     WritePin pin = make_write_pin(pins, pinned);
     check_writable(lookup.key);
+    sample(lookup.hash, *pinned.entry, Touch::kStore);
     if (!must_move(pins, *pinned.entry) && try_resize(pin, headroom, value)) return pin;
   } else if (WritePin pin = insert_blind(pins, lookup, value, Queue::kProbation, &headroom);
              pin.is_held()) {
@@ -179,7 +181,10 @@ WritePin CoreSpace::insert_blind(PinTable& pins, const Lookup& lookup,
   }
   const PinTable::Pin held = pins.adopt_write(entry);
   count_references(1);
-  if (value) count_new_object(pins, {&entry, lookup.hash});
+  if (value) {
+    count_new_object(pins, {&entry, lookup.hash});
+    sample(lookup.hash, entry, Touch::kStore);
+  }
   heap_.expect_credit_back();
   tell_change_watches(entry);  // First, since it has no old value to show them.
   WritePin pin = make_write_pin(pins, {&entry, held});
@@ -263,8 +268,8 @@ std::optional<WritePin> CoreSpace::write_if_local(std::string_view key, Access a
   check_open();
   PinTable& pins = Scheduler::pins();
   if (pins.group() != nullptr) return std::nullopt;
-  const Pinned pinned =
-      pin_unless_shut(pins, {key, hash(key), access == Access::kNormal, true}, true);
+  const Lookup lookup{key, hash(key), access == Access::kNormal, true};
+  const Pinned pinned = sampled(lookup, pin_unless_shut(pins, lookup, true));
   if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
   counters(pins).count_write();
@@ -280,6 +285,7 @@ void CoreSpace::move_to(WritePin& pin, Entry& fresh, std::uint64_t hash) {
   fresh.set_space(old.space());  // A drop may have come between their allocations.
   store_.supersede(old, fresh, hash, pin.table_->has_readers_of(old));
   pin.table_->move_write(pin.slot_, fresh);
+  sample(hash, fresh, Touch::kResize);
   pin.bytes_ = {fresh.value_data(), pin.exists_ ? fresh.value_bytes() : 0};
 }
 
@@ -379,6 +385,7 @@ void CoreSpace::erase(WritePin& pin) {
   }
   store_.log.note_waste(entry, entry.bytes());
   entry.resize_in_place(0);
+  sample(hash(entry.key()), entry, Touch::kErase);
   counters(*pin.table_).objects_removed.add_one(entry.space(), index_);
   heap_.expect_credit_back();
   entry.change_locked(State::kAbsent, State::kCharged | State::kUses | State::kBorrowed);

@@ -101,15 +101,21 @@ WritePin CoreSpace::make_write_pin(PinTable& pins, Pinned pinned) {
   return make_plain_write_pin(pins, pinned);
 }
 
-template <class Key>
+// It normally finds no key that is sampled, so the usual paths have nothing to tell the models.
+template <bool kFindsSampled = false, class Key>
 [[gnu::always_inline]] static inline Entry* protect_likely(const CoreSpace& space,
                                                            const Index& index, const Key& key,
                                                            HazardSlot& hazard) {
   if (FoundKey& found = FoundKey::of_this_thread; found.space == &space) {
     found.space = nullptr;
+    if (!kFindsSampled && space.is_sampled(Index::tag_in(found.content))) [[unlikely]]
+      return nullptr;
     if (Entry* entry = index.protect_again(*found.slot, found.content, hazard)) return entry;
   }
-  return index.protect_likely(space.hash(key_bytes(key)), hazard);
+  const std::uint64_t hash = space.hash(key_bytes(key));
+  if (!kFindsSampled && space.is_sampled(hash)) [[unlikely]]
+    return nullptr;
+  return index.protect_likely(hash, hazard);
 }
 
 // The usual case of a write. Any other comes back as busy.
@@ -127,7 +133,7 @@ template <class Key>
 }
 
 // The usual cases of a read, with nothing that has to be kept across a call.
-template <class Key>
+template <bool kIsSampled, class Key>
 [[gnu::always_inline]] inline ReadPin CoreSpace::read_any(Key key, Access access) {
   auto* pins = static_cast<PinTable*>(running_caller);
   if (pins == nullptr || !is_open() || watch_.is_on()) [[unlikely]]
@@ -135,11 +141,13 @@ template <class Key>
   HazardSlot* hazard = pins->free_slot();
   if (hazard == nullptr) [[unlikely]]
     return read_surely(key, access);
-  Entry* entry = protect_likely(*this, store_.index, key, *hazard);
+  Entry* entry = protect_likely<kIsSampled>(*this, store_.index, key, *hazard);
   if (entry == nullptr || !entry->is(index(), key_bytes(key))) [[unlikely]] {
     hazard->store(nullptr, std::memory_order_release);
-    return read_surely(key, access);
+    return kIsSampled ? read_surely(key, access) : read_unfound(key, access);
   }
+  if constexpr (kIsSampled)
+    sample(hash(key_bytes(key)), *entry, use_or_once(access == Access::kNormal));
   const std::uint32_t state = entry->state.load();
   if (!pins->try_read_biased(state, *hazard)) return read_counted(key, access, *entry, *hazard);
   count_access(*pins);
@@ -147,6 +155,12 @@ template <class Key>
   hazard->store(nullptr, std::memory_order_release);
   check_open();
   return {};
+}
+
+// A sampled key may be popular, so its readers too must be able to write nothing.
+template <class Key>
+[[gnu::flatten, gnu::noinline]] ReadPin CoreSpace::read_unfound(Key key, Access access) {
+  return is_sampled(hash(key_bytes(key))) ? read_any<true>(key, access) : read_surely(key, access);
 }
 
 template <class Key>
@@ -247,8 +261,10 @@ std::optional<ReadPin> CoreSpace::read_if_resident(std::string_view key) {
   PinTable& pins = Scheduler::pins();
   Pinned pinned{};
   pinned.pin = try_write_likely(*this, store_.index, pins, key, Access::kNormal, pinned.entry);
-  if (pinned.pin >= kMissing) [[unlikely]]
-    pinned = try_pin_soon(pins, {key, hash(key), true, true});
+  if (pinned.pin >= kMissing) [[unlikely]] {
+    const Lookup lookup{key, hash(key), true, true};
+    pinned = sampled(lookup, try_pin_soon(pins, lookup));
+  }
   if (pinned.pin >= kMissing) return {};
   count_access(pins);
   counters(pins).count_write();
@@ -266,7 +282,7 @@ std::optional<ReadPin> CoreSpace::try_read(std::string_view key) {
   if (pinned.pin == PinTable::kOwnWrite) pinned = pin_snapshot(pins, lookup, *pinned.entry);
   if (pinned.pin >= kMissing) return std::nullopt;
   count_access(pins);
-  return make_read_pin(pins, pinned);
+  return make_read_pin(pins, sampled(lookup, pinned));
 }
 
 std::optional<ReadPin> CoreSpace::read_unless(std::string_view key, FunctionRef<bool()> gives_up) {
@@ -284,7 +300,8 @@ SharedPin CoreSpace::share(std::string_view key, bool waits) {
   PinTable& pins = Scheduler::pins();
   const Lookup lookup{key, hash(key), true, false};
   const auto find = [&] {
-    return waits ? pin_fetched(pins, lookup, Access::kNormal) : try_pin_soon(pins, lookup);
+    return waits ? pin_fetched(pins, lookup, Access::kNormal)
+                 : sampled(lookup, try_pin_soon(pins, lookup));
   };
   Pinned pinned = find();
   for (; waits && pinned.pin == kCleared; pinned = find()) {
@@ -463,7 +480,7 @@ ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
                                                            Access access) {
   check_sizes(lookup.key, 0);
   Pinned pinned = pin_resident(pins, lookup, false);
-  if (pinned.pin != kMissing) return pinned;
+  if (pinned.pin != kMissing) return sampled(lookup, pinned);
   AwaitedKeys::Count& waiters = store_.awaited.count_of(lookup.hash, pins.thread().thread_number());
   ++waiters;
   const absl::Cleanup stop_waiting = [&] { --waiters; };
@@ -482,7 +499,7 @@ ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
     if (engine_.paces_writes()) pace(0);
   }
   if (is_watched) ObjectWatch::end_miss();
-  return pinned;
+  return sampled(lookup, pinned);
 }
 
 bool CoreSpace::is_kept_by_caller(std::string_view key, bool for_write) {

@@ -15,6 +15,7 @@
 #include "base/spin_lock.hpp"
 #include "farheap/detail/codec_calls.hpp"
 #include "farheap/function_ref.hpp"
+#include "runtime/interface/traces.hpp"
 
 namespace farheap::runtime {
 
@@ -167,6 +168,7 @@ class Caller {
     if (running_caller != nullptr) ++running_caller->background_frees_;
   }
   detail::CodecStep& codec_step() { return codec_step_; }
+  Traces& traces() { return traces_; }
 
  protected:
   Caller() = default;
@@ -221,6 +223,7 @@ class Caller {
   void* open_build_ = nullptr;
   std::uint64_t background_frees_ = 0;
   RevocableCalls revocable_calls_;
+  Traces traces_;
 };
 
 /// While it lasts, its caller's changes are the library's, as in a recovery, so they pass a freeze.

@@ -143,6 +143,20 @@ void Index::list_contents(Table table, std::vector<std::uint64_t>& contents) con
   contents.resize(count);
 }
 
+void Index::glance_at(std::size_t partition, HazardSlot& hazard,
+                      FunctionRef<void(const Entry&)> visit) const {
+  const HazardScope scope(hazard);
+  for (std::uint32_t bucket = 0;; ++bucket) {
+    const Table table = unpack(tables_[partition].load(std::memory_order_acquire));
+    if (bucket >= table.size) return;
+    for (const Slot& slot : table.buckets[bucket].slots) {
+      const std::uint64_t content = slot.load(std::memory_order_acquire);
+      if (const Entry* entry = content != 0 ? protect(slot, content, hazard) : nullptr)
+        visit(*entry);
+    }
+  }
+}
+
 void Index::for_each(std::size_t partition, FunctionRef<void(Entry&)> visit) {
   const Table table = freeze(partition);
   const absl::Cleanup done = [&] { thaw(partition, table); };

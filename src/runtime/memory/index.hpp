@@ -141,6 +141,8 @@ class Index {
     return tag_of(hash) << kTagShift | (length_class_of(entry) << kLengthShift & ~offset_mask_) |
            static_cast<std::uint64_t>(entry.start() - base_) / Entry::kAlignment;
   }
+  /// The hash's low 24 bits, with the lowest set.
+  static std::uint64_t tag_in(std::uint64_t content) { return content >> kTagShift; }
   static std::uint64_t content_of_fetch(std::uint32_t fetch, std::uint64_t hash) {
     return tag_of(hash) << kTagShift | kFetchBit | fetch;
   }
@@ -218,6 +220,9 @@ class Index {
   void replace(std::uint64_t hash, const Entry& old_entry, const Entry& new_entry);
   /// Visits each entry with its partition frozen, so `visit` must not use the index.
   void for_each(std::size_t partition, FunctionRef<void(Entry&)> visit);
+  /// The same with no lock, so an entry that moves meanwhile may be left out or come twice.
+  void glance_at(std::size_t partition, HazardSlot& hazard,
+                 FunctionRef<void(const Entry&)> visit) const;
   std::size_t partitions() const { return tables_.size(); }
   std::size_t partition_of(std::uint64_t hash) const { return hash >> kTagBits & partition_mask_; }
 

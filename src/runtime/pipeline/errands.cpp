@@ -302,6 +302,7 @@ template <bool kWrites>
 
 [[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry, bool writes) {
   ++accesses_;
+  space_.sample(errand.hash, entry, Touch::kUse);
   if (entry.has(State::kAbsent)) [[unlikely]]
     return VisitStage::kAbsent;
   try {
@@ -331,6 +332,10 @@ void Errands::want(Errand& errand) {
   while (ParkedVisits::Reading* const reading = parked_.begin_reading(put_off_)) {
     Errand& errand = reading->errand;
     ++accesses_;
+    if (space_.is_sampled(errand.hash)) [[unlikely]] {
+      space_.play_sample(errand.hash, Entry::bytes_for(reading->key.size(), reading->value_bytes),
+                         Touch::kUse);
+    }
     VisitStage stage = VisitStage::kVisited;
     try {
       call_visitor(calls_, circle_.visitor_of(errand.from), reading->key,

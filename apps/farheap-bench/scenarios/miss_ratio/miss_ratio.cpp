@@ -92,14 +92,15 @@ Report compare(const Workload& workload, std::uint64_t budget_bytes) {
   Player player(workload, budget_bytes);
   const Steps counted = Steps(workload.steps).subspan(workload.first_counted);
   player.play(Steps(workload.steps).first(workload.first_counted));
-  const std::uint64_t misses_before = player.heap().stats().total.misses;
+  const HeapStats before = player.heap().stats();
   std::uint64_t resident_bytes = 0;
   for (std::size_t sample = 0; sample < kSamples; ++sample) {
     const std::size_t begin = counted.size() * sample / kSamples;
     player.play(counted.subspan(begin, (counted.size() * (sample + 1) / kSamples) - begin));
     resident_bytes += player.heap().residency().value_bytes / kSamples;
   }
-  const double ratio = static_cast<double>(player.heap().stats().total.misses - misses_before) /
+  const HeapStats after = player.heap().stats();
+  const double ratio = static_cast<double>(after.total.misses - before.total.misses) /
                        static_cast<double>(counted.size());
   player.heap().destroy();
 
@@ -107,6 +108,9 @@ Report compare(const Workload& workload, std::uint64_t budget_bytes) {
   Report report;
   report.set("workload", workload.name)
       .set("miss_ratio", ratio)
+      .set("miss_ratio_at_half_budget", after.miss_ratio_at(after.budget_bytes / 2, before))
+      .set("miss_ratio_at_twice_budget", after.miss_ratio_at(2 * after.budget_bytes, before))
+      .set("miss_ratio_at_four_budgets", after.miss_ratio_at(4 * after.budget_bytes, before))
       .set("s3fifo_miss_ratio", reference)
       .set("ratio_to_s3fifo", ratio / reference)
       .set("s3fifo_miss_ratio_with_no_overhead", reference_miss_ratio(workload, budget_bytes))

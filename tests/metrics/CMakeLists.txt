@@ -1,0 +1,6 @@
+find_package(nlohmann_json REQUIRED)
+farheap_test(metrics_test COST 15 farheap_test_support nlohmann_json::nlohmann_json)
+target_compile_definitions(metrics_test PRIVATE FARHEAP_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+if(FARHEAP_SANITIZE)
+  target_compile_definitions(metrics_test PRIVATE FARHEAP_SANITIZED)
+endif()
