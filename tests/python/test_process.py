@@ -1,6 +1,8 @@
 """Heaps, the GIL, Ctrl-C, exits and forks."""
 
+import http.client
 import pickle
+import socket
 import sys
 import threading
 
@@ -27,6 +29,25 @@ class HeapTest(HeapCase):
         self.assertEqual([(root.name, root.type, root.count) for root in farheap.roots(self.name)],
                          [("names", "HashMap<int64, string>", 2), ("rows", "DataFrame", 3)])
         self.assertRaises(farheap.NotFound, farheap.roots, "absent")
+
+    def test_it_serves_metrics_and_estimates_other_budgets(self) -> None:
+        self.heap.map("names", int, str).update({1: "a"})
+        self.heap.close()
+        with socket.socket() as reserved:
+            reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{reserved.getsockname()[1]}"
+            heap = farheap.open(self.name, metrics_listen=address)
+        with heap:
+            self.assertEqual(heap.map("names", int, str)[1], "a")
+            connection = http.client.HTTPConnection(address)
+            self.addCleanup(connection.close)
+            connection.request("GET", "/metrics")
+            self.assertRegex(connection.getresponse().read().decode(),
+                             r'farheap_root_resident_bytes\{.*root="names"\} [1-9]')
+            budget = heap.stats()["budget_bytes"]
+            self.assertGreater(heap.miss_ratio_at(budget), 0)
+            self.assertRaises(farheap.InvalidArgument, heap.miss_ratio_at, 5 * budget)
 
     def test_other_threads_run_while_a_call_waits(self) -> None:
         self.heap.close()
