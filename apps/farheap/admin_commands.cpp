@@ -73,9 +73,12 @@ int new_secret(const std::string& file) {
   return kExitOk;
 }
 
-int write_tenant_key(const Access& access, const std::string& tenant, const std::string& file) {
-  load_keys(access).newest_key(tenant).save(file);
-  fmt::print("Wrote {}. Programs with FARHEAP_KEY_FILE set to it open {}'s heaps.\n", file, tenant);
+int write_tenant_key(const Access& access, const std::string& tenant, bool only_reads,
+                     const std::string& file) {
+  load_secret(access).for_tenant(tenant);  // Refuses a bad name.
+  load_keys(access).newest_key(transport::Identity{tenant, only_reads}.key_name()).save(file);
+  fmt::print("Wrote {}. Programs with FARHEAP_KEY_FILE set to it {} {}'s {}heaps.\n", file,
+             only_reads ? "can only read" : "open", tenant, only_reads ? "published " : "");
   return kExitOk;
 }
 

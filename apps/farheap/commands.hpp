@@ -76,7 +76,8 @@ int list_heaps(const Access& access, const std::string& tenant);
 int show_heap(const Access& access, const HeapName& name);
 int list_roots(const Access& access, const HeapName& name);
 int get_value(const Access& access, const HeapName& name, const GetOptions& options);
-int publish_heap(const Access& access, const HeapName& name, const std::string& public_name);
+int publish_heap(const Access& access, const HeapName& name, const std::string& public_name,
+                 std::uint32_t read_width);
 int list_readers(const Access& access, const HeapName& name);
 int release_heap(const Access& access, const HeapName& name);
 int remove_heap(const Access& access, const HeapName& name, bool force);
@@ -97,7 +98,8 @@ int drain_server(const Access& access, const DrainOptions& options);
 int forget_server(const Access& access, const std::string& server);
 
 struct RotationOptions {
-  std::string tenant;  // Empty: the pool's secret.
+  std::string tenant;       // Empty: the pool's secret.
+  bool only_reads = false;  // The tenant's read-only key.
   bool skips_silent = false;
   bool force = false;
 };
@@ -108,7 +110,8 @@ int reload_keys(const Access& access, const RotationOptions& options);
 int show_keys(const Access& access);
 
 int new_secret(const std::string& file);
-int write_tenant_key(const Access& access, const std::string& tenant, const std::string& file);
+int write_tenant_key(const Access& access, const std::string& tenant, bool only_reads,
+                     const std::string& file);
 int list_tenants(const Access& access);
 /// "none" lifts the quota.
 int set_quota(const Access& access, const std::string& tenant, const std::string& size);

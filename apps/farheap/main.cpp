@@ -313,9 +313,10 @@ class Program {
 
     CLI::App& publisher =
         operator_command(parent, "publish", "Close a heap for ever, as the next version of a name",
-                         [this] { return publish_heap(access_, heap_, clone_name_); });
+                         [this] { return publish_heap(access_, heap_, clone_name_, read_width_); });
     add_heap_name(publisher);
     publisher.add_option("name", clone_name_, "The name that readers open")->required();
+    publisher.add_option("--read-width", read_width_, "Over how many servers to spread it");
     add_heap_name(operator_command(parent, "readers",
                                    "List a published name's versions, and who reads each",
                                    [this] { return list_readers(access_, heap_); }));
@@ -416,14 +417,17 @@ class Program {
   }
 
   void add_tenant(CLI::App& parent) {
-    CLI::App& key = command(parent, "key", "Write a tenant's key",
-                            [this] { return write_tenant_key(access_, tenant_, file_); });
+    CLI::App& key = command(parent, "key", "Write a tenant's key", [this] {
+      return write_tenant_key(access_, tenant_, rotation_.only_reads, file_);
+    });
     key.add_option("tenant", tenant_, "Its name")->required();
     key.add_option("file", file_, "Where to; it must not exist")->required();
+    key.add_flag("--read-only", rotation_.only_reads, "A key that opens only its published heaps");
     add_secret(key);
     CLI::App& rotate =
         rotation_command(parent, "rotate", "Add a new key beside the old one", rotate_key);
     for (CLI::App* step : {&rotate, &add_retire(parent)}) {
+      step->add_flag("--read-only", rotation_.only_reads, "Its read-only key, and not the other");
       step->add_option("tenant", rotation_.tenant, "Its name")
           ->required()
           ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
@@ -453,6 +457,7 @@ class Program {
   std::string settings_file_;
   std::string tenant_;
   std::string clone_name_;
+  std::uint32_t read_width_ = 0;
   std::uint64_t copy_rate_ = 0;
   std::string file_;
   std::string quota_;

@@ -245,6 +245,10 @@ int take_step(const Access& access, const RotationOptions& options, const PoolKe
   return kExitOk;
 }
 
+std::string key_name_in(const RotationOptions& options) {
+  return transport::Identity{options.tenant, options.only_reads}.key_name();
+}
+
 std::string state_of_keys(const KeyedNode& node, const PoolKeys& keys) {
   if (!node.report.error.empty()) return node.report.error;
   if (node.report.fingerprint == keys.fingerprint()) return "current";
@@ -254,7 +258,7 @@ std::string state_of_keys(const KeyedNode& node, const PoolKeys& keys) {
 }  // namespace
 
 int rotate_key(const Access& access, const RotationOptions& options) {
-  return take_step(access, options, load_keys(access).rotated(options.tenant),
+  return take_step(access, options, load_keys(access).rotated(key_name_in(options)),
                    "old and new both work, and `farheap tenant key` writes new keys");
 }
 
@@ -264,7 +268,7 @@ int switch_secret(const Access& access, const RotationOptions& options) {
 }
 
 int retire_key(const Access& access, const RotationOptions& options) {
-  return take_step(access, options, load_keys(access).retired(options.tenant),
+  return take_step(access, options, load_keys(access).retired(key_name_in(options)),
                    "the old key is refused");
 }
 

@@ -25,6 +25,11 @@ void upgrade_heap(TenantAccess& tenant, const Json& about) {
 
 int upgrade_heaps(const Access& access, const std::optional<HeapName>& only) {
   const Json heaps = only ? Json::array({look_up_heap(access, *only)}) : call(access, "heap.list");
+  if (only && heaps[0].contains("version")) {
+    throw InvalidArgument(fmt::format(
+        "heap {} is published, so it never changes, and every later release reads it as it is",
+        text_of(heaps[0]["name"])));
+  }
   std::map<std::string, TenantAccess> tenants;
   Json results = Json::array();
   int status = kExitOk;

@@ -66,6 +66,15 @@ struct HeapOptions {
   /// authentication. Heaps may share an address. The port stays open until the process ends, and
   /// the HTTP library makes the process ignore `SIGPIPE`.
   std::string metrics_listen;
+  /// For `open_published`: the key under which temporaries are kept, such as a sort's result. Empty
+  /// means `key_file`, so a reader with a read-only key has no temporaries without it.
+  std::string scratch_key_file;
+};
+
+struct PublishOptions {
+  /// Over how many servers the version is spread, all of which serve reads. Zero means as many as
+  /// for the current version. The pool raises it when the version's readers keep a server hot.
+  std::uint32_t read_width = 0;
 };
 
 /// A handle to objects in an `ObjectSpace`, which can therefore be a root.
@@ -90,7 +99,7 @@ class Heap {
   static Heap open(std::string_view name, const HeapOptions& options = {});
   /// Opens the current version of what `publish` has given that name, or throws `NotFound`. Any
   /// number of processes may. The version never changes, and a write throws `UsageError`. Of the
-  /// options, only `pool`, `key_file`, `timeout`, `runtime` and `metrics_listen` count.
+  /// options, only `pool`, the key files, `timeout`, `runtime` and `metrics_listen` count.
   static Heap open_published(std::string_view name, const HeapOptions& options = {});
   /// Opens the current version beside this one, or gives nothing if this is it. It asks the pool,
   /// and works after `Fenced` too.
@@ -193,9 +202,10 @@ class Heap {
       delete;  // Add `{}, keep` or `{}, kNoPointersElsewhere`.
   /// Makes a new heap that holds what a restart of `name` would have found at one instant during
   /// the call, and so all that was flushed before it. That heap may be in use, here or elsewhere,
-  /// and goes on serving. The objects pass through this process, which cannot have both heaps open
-  /// at once. Throws `InvalidArgument` if `clone_name` is taken, and `PoolFull` if the clone does
-  /// not fit. Unless it throws `OutcomeUnknown`, a call that fails leaves nothing behind.
+  /// and goes on serving, or be a version such as "rates@7". The objects pass through this process,
+  /// which cannot have both heaps open at once. Throws `InvalidArgument` if `clone_name` is taken,
+  /// and `PoolFull` if the clone does not fit. Unless it throws `OutcomeUnknown`, a call that fails
+  /// leaves nothing behind.
   static void clone(std::string_view name, std::string_view clone_name,
                     const HeapOptions& options = {});
 
@@ -219,7 +229,7 @@ class Heap {
   /// Closes the heap for ever as the next version of `name`, with no copy, and returns that
   /// version's number. The heap's own name is then free. If it throws, the heap keeps its name,
   /// unless that is `OutcomeUnknown`, and it is either still open, or saved and closed.
-  std::uint64_t publish(std::string_view name);
+  std::uint64_t publish(std::string_view name, const PublishOptions& options = {});
   /// Closes the heap, and frees it and everything in it. After `OutcomeUnknown` it is closed, and
   /// may still exist.
   void destroy();

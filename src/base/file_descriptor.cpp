@@ -56,6 +56,11 @@ void FileDescriptor::reset(int fd) {
   closes_on_fork_ = false;
 }
 
+std::size_t descriptor_limit() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
 // A failure costs only time, later.
 void make_room_for_descriptors() {
   constexpr rlim_t kSpare = 256;

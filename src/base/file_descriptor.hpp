@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <cstddef>
 #include <utility>
 
 #include "base/fork.hpp"
@@ -36,6 +37,9 @@ class FileDescriptor {
   bool closes_on_fork_ = false;
   ProcessMark process_;
 };
+
+/// How many the process may have open.
+std::size_t descriptor_limit();
 
 /// Grows the process's table of descriptors to over twice those that are open. In a process with
 /// several threads the kernel takes about 20 ms to grow it, which a miss that opens a socket must

@@ -84,6 +84,8 @@ class CoordinatorLink {
   void note_refusal(const LinkEnd& end);
   void heed_handover_notice();
   void leave_old_leader();
+  /// A coordinator of 0.6 is sent none of a reader's requests, even to say that it is a standby.
+  bool is_ignored_as_a_reader() const;
   void watch_if_needed();
   void beat_if_idle();
   /// Nothing waits but a heartbeat, so there is no hurry.
@@ -104,6 +106,7 @@ class CoordinatorLink {
   unsigned failures_ = 0;  // Since a leader last answered, as is the next.
   unsigned timeouts_ = 0;
   std::string trouble_;
+  std::string ignorer_;  // The last such coordinator, since a leader last answered.
   Release leaders_release_ = kThisRelease;
 
   // Until a coordinator has accepted this client, a refusal may be the fault of either.

@@ -143,9 +143,9 @@ class PostingSession final : public HeapSession {
   void drop_and_close(std::vector<ContainerId> containers, Done done) override {
     call(&SessionCore::drop_and_close, std::move(containers), std::move(done));
   }
-  void publish(std::vector<ContainerId> garbage, std::string name,
+  void publish(std::vector<ContainerId> garbage, protocol::Publication publication,
                Reply<std::uint64_t> reply) override {
-    call(&SessionCore::publish, std::move(garbage), std::move(name), std::move(reply));
+    call(&SessionCore::publish, std::move(garbage), std::move(publication), std::move(reply));
   }
   void let_go(std::exception_ptr reason, Done done) override {
     end(false, std::move(done), std::move(reason));

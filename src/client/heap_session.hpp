@@ -20,6 +20,7 @@
 #include "base/clock.hpp"
 #include "protocol/journal_footprint.hpp"
 #include "protocol/object.hpp"
+#include "protocol/published_heap.hpp"
 #include "protocol/wire.hpp"
 
 namespace farheap::transport {
@@ -229,8 +230,8 @@ class HeapSession {
   virtual void drop_and_close(std::vector<protocol::ContainerId> containers, Done done) = 0;
   /// As that, but the heap becomes the next version of the name, whose number is the reply. The
   /// session ends even if it fails.
-  virtual void publish(std::vector<protocol::ContainerId> garbage, std::string name,
-                       Reply<std::uint64_t> reply) = 0;
+  virtual void publish(std::vector<protocol::ContainerId> garbage,
+                       protocol::Publication publication, Reply<std::uint64_t> reply) = 0;
   /// As `close`, but requests fail with `reason`.
   virtual void let_go(std::exception_ptr reason, Done done) = 0;
 };

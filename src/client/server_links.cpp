@@ -32,6 +32,8 @@ constexpr int kBadPathNotesToReport = 3;
 constexpr Duration kBadPathNoteLasts = 1s;
 constexpr Duration kFirstRedialPause = 2ms;
 constexpr Duration kLongestRedialPause = 200ms;
+/// Thousands of readers may be turned away, and each try costs the server a handshake.
+constexpr Duration kRedialPauseWithNoPlace = 2s;
 /// A server cannot answer a large request before it has all of it. This allows for 50 MB/s.
 constexpr Duration kTimePerByte = 20ns;
 constexpr std::size_t kLargestTimedBytes = kMiB;
@@ -384,6 +386,9 @@ void ServerLinks::on_greeted(Peer& peer, const DataReply::Body& reply) {
   if (status == DataStatus::kDenied) end.kind = LinkEnd::Kind::kWrongKey;
   if (status == DataStatus::kBadVersion) end.kind = LinkEnd::Kind::kIncompatible;
   on_end(peer.link, end);
+  if (status != DataStatus::kNoSpace) return;
+  peer.local_trouble = end.message;
+  peer.greet_at = context_.now + kRedialPauseWithNoPlace;
 }
 
 void ServerLinks::back_off(Peer& peer) const {

@@ -88,7 +88,7 @@ class SessionCore {
   void close(bool destroy, Done done, const std::exception_ptr& reason = nullptr);
   /// Closes once the containers have been dropped, or that has taken too long.
   void drop_and_close(const std::vector<protocol::ContainerId>& containers, Done done);
-  void publish(const std::vector<protocol::ContainerId>& garbage, std::string name,
+  void publish(const std::vector<protocol::ContainerId>& garbage, protocol::Publication publication,
                Reply<std::uint64_t> reply);
 
  private:
@@ -166,7 +166,7 @@ class SessionCore {
   Instant close_deadline_;
   Instant show_life_at_;
   bool destroying_ = false;
-  std::optional<std::string> publish_as_;  // Until the leader has answered.
+  std::optional<protocol::Publication> publish_as_;  // Until the leader has answered.
   std::exception_ptr publication_error_;
   std::uint64_t version_ = 0;
   Instant reach_shards_by_;

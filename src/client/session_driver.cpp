@@ -144,7 +144,8 @@ Upload SessionDriver::upload(LinkId link) const {
 }
 
 std::uint64_t SessionDriver::received_bytes(LinkId link) const {
-  return links_.at(link).connection->received_bytes();
+  const auto found = links_.find(link);  // A dial that failed has none.
+  return found != links_.end() ? found->second.connection->received_bytes() : 0;
 }
 
 Release SessionDriver::peer_release(LinkId link) const {

@@ -23,6 +23,7 @@ struct LinkEnd {
   enum class Kind : std::uint8_t { kBroken, kWrongKey, kIncompatible, kNoDescriptor };
   Kind kind = Kind::kBroken;
   std::string message;
+  bool is_of_0_6 = false;  // The peer has refused a read-only key for that reason.
 
   /// The peer has another key, or another protocol.
   bool refused() const { return kind == Kind::kWrongKey || kind == Kind::kIncompatible; }

@@ -21,10 +21,10 @@ std::uint64_t version_in(const protocol::HeapRecord& record) {
 
 }  // namespace
 
-void SessionCore::publish(const std::vector<protocol::ContainerId>& garbage, std::string name,
-                          Reply<std::uint64_t> reply) {
+void SessionCore::publish(const std::vector<protocol::ContainerId>& garbage,
+                          protocol::Publication publication, Reply<std::uint64_t> reply) {
   if (!admit_change(reply, std::uint64_t{0})) return;
-  publish_as_ = std::move(name);
+  publish_as_ = std::move(publication);
   drop_before_closing(garbage, [this, reply = std::move(reply)](const std::exception_ptr& error) {
     reply(error ? error : publication_error_, version_);
   });
@@ -61,8 +61,10 @@ void SessionCore::publish_when_saved() {
 
 void SessionCore::ask_to_publish() {
   begin_closing(std::exchange(after_last_drops_, nullptr), nullptr);
+  const protocol::Publication wanted = publish_as_.value_or(protocol::Publication{});
   coordinator_.insist(
-      protocol::PublishHeap{.owner = coordinator_.ownership(), .name = publish_as_.value_or("")},
+      protocol::PublishHeap{
+          .owner = coordinator_.ownership(), .name = wanted.name, .read_width = wanted.read_width},
       [this](const protocol::HeapReply& reply) {
         publish_as_.reset();
         publication_error_ = error_in(reply);

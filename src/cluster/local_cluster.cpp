@@ -132,7 +132,7 @@ class LocalCluster::Nodes {
     for (const std::filesystem::path& file : std::filesystem::directory_iterator(layout.folder)) {
       if (!file.filename().string().starts_with("tenant-") || file.extension() != ".key") continue;
       const auto key = transport::Credentials::load(file);
-      if (!keys.accepts(key.identity.tenant, key.fingerprint())) std::filesystem::remove(file);
+      if (!keys.accepts(key.identity.key_name(), key.fingerprint())) std::filesystem::remove(file);
     }
   }
 

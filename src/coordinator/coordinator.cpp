@@ -48,8 +48,8 @@ Coordinator::Coordinator(const Policy& policy, std::string name, std::uint64_t s
 
 Coordinator::~Coordinator() = default;
 
-void Coordinator::link_opened(LinkId link, std::string tenant) {
-  links_[link] = {std::move(tenant)};
+void Coordinator::link_opened(LinkId link, std::string tenant, bool only_reads) {
+  links_[link] = {std::move(tenant), only_reads};
 }
 
 void Coordinator::link_closed(LinkId link, Instant now) {
@@ -103,6 +103,7 @@ void Coordinator::receive(LinkId link, protocol::ControlMessage message, Instant
   const auto found = links_.find(link);
   if (found == links_.end() || std::holds_alternative<protocol::UnknownMessage>(message)) return;
   const std::string& tenant = found->second.tenant;
+  const bool only_reads = found->second.only_reads;
   const std::optional<std::uint64_t> request = request_id(message);
   if (tenant.empty() && request) {
     actions_.send(link,
@@ -114,8 +115,12 @@ void Coordinator::receive(LinkId link, protocol::ControlMessage message, Instant
   } else if (std::holds_alternative<protocol::OperatorCall>(message)) {
     actions_.send(link, protocol::OperatorReply{
                             Verdict::kDenied, "this needs the pool's secret, not a tenant's key"});
-  } else if (!request && !std::holds_alternative<protocol::OwnerPing>(message)) {
+  } else if (!request && (only_reads || !std::holds_alternative<protocol::OwnerPing>(message))) {
     close(link);
+  } else if (only_reads && !protocol::is_readers_request(message)) {
+    actions_.send(link,
+                  protocol::HeapReply{request.value_or(0), Verdict::kDenied,
+                                      "the key is read-only, and opens only published heaps"});
   } else if (auto refused = refusal(); !refused) {
     leader_->from_client(link, tenant, message);
   } else if (request) {

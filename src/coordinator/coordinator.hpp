@@ -46,8 +46,9 @@ class Coordinator {
   }
   void recall_pool(PoolId id) { membership_.recall(id); }
 
-  /// `tenant` is the one whose key the peer proved, or empty for the pool secret.
-  void link_opened(LinkId link, std::string tenant);
+  /// `tenant` is the one whose key the peer proved, or empty for the pool secret. With
+  /// `only_reads`, that was its read-only key.
+  void link_opened(LinkId link, std::string tenant, bool only_reads = false);
   void link_closed(LinkId link, Instant now);
   /// Comes before that if the peer's host has closed the link in good order.
   void host_closed(LinkId link);
@@ -80,6 +81,7 @@ class Coordinator {
  private:
   struct Link {
     std::string tenant;
+    bool only_reads = false;
     ServerId server = 0;  // Once it has joined.
     /// What a server has sent that cannot be believed until it is known to be this pool's.
     std::deque<protocol::ControlMessage> unread;

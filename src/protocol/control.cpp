@@ -5,6 +5,11 @@
 
 namespace farheap::protocol {
 
+bool is_readers_request(const ControlMessage& message) {
+  return std::holds_alternative<OpenPublished>(message) ||
+         std::holds_alternative<RenewLease>(message);
+}
+
 bool is_leaders_order(const ControlMessage& message) {
   return std::holds_alternative<RecordUpdate>(message) ||
          std::holds_alternative<Allowance>(message) || std::holds_alternative<Briefing>(message) ||

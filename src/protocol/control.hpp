@@ -38,6 +38,9 @@ using ControlMessage = std::variant<
 /// arrive late, and the new one would not know that it must repeat its own.
 bool is_leaders_order(const ControlMessage& message);
 
+/// Whether a read-only key may send it.
+bool is_readers_request(const ControlMessage& message);
+
 std::string encode_control(const ControlMessage& message);
 
 /// Empty when the frame is malformed. It also reads what a coordinator of release 0.6 sends

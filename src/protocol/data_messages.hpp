@@ -205,7 +205,8 @@ struct ReadResult {
 
 /// Replaces a stored object that fails its checksum, version included, with the other copy's state
 /// (`erased` if that has none). It does nothing if the stored object is sound, or was written by
-/// the present owner after `as_of`. Answered by `Acknowledged`.
+/// the present owner after `as_of`. Answered by `Acknowledged`. From a read-only key, only the
+/// object's container and key count, and the server asks the other copy itself.
 struct Mend {
   ShardIndex shard = 0;
   Version as_of;

@@ -5,8 +5,12 @@
 #include <charconv>
 #include <system_error>
 
+#include "protocol/owner_label.hpp"
+
 namespace farheap::protocol {
 namespace {
+
+constexpr std::string_view kReadersLabel = "its readers, at width ";
 
 std::optional<PublishedName> split_off_version(std::string_view text, char separator) {
   const std::size_t at = text.rfind(separator);
@@ -39,6 +43,20 @@ std::string PublishedName::stored() const {
 }
 
 std::string PublishedName::shown() const { return fmt::format("{}@{}", name, version); }
+
+std::uint32_t published_width(const HeapRecord& record) {
+  std::uint32_t width = 0;
+  const std::string_view label = record.owner_label;
+  if (is_published(record) && label.starts_with(kReadersLabel))
+    std::from_chars(label.data() + kReadersLabel.size(), label.data() + label.size(), width);
+  return width;
+}
+
+void set_published_width(HeapRecord& record, std::uint32_t width) {
+  const Epoch since = kept_since(record);
+  record.owner_label = keepers_label(fmt::format("{}{}", kReadersLabel, width));
+  set_kept_since(record, since);
+}
 
 std::string shown_name(const HeapRecord& record) {
   const std::optional<PublishedName> published = PublishedName::in(record.name);

@@ -8,6 +8,7 @@
 //   one. So every complete copy is right for ever, and an old record does a reader no harm.
 // - The edit that renames it raises the owner epoch, and no later edit gives it an owner.
 // - A reader greets servers with that epoch and no token. They let it read and mend, and no more.
+//   With a read-only key, no byte that it sends is stored: its `Mend` only reports the damage.
 // - A reader reports no server, so it moves no shard.
 // - The pool removes a version by itself only if it is not the current one, and has no lease.
 #pragma once
@@ -45,13 +46,25 @@ inline bool is_published(const HeapRecord& record) {
 /// Any heap's name, for people.
 std::string shown_name(const HeapRecord& record);
 
+/// The least number of servers that a version is spread over. Zero if it lies as any heap does.
+/// The owner's label holds it, since a record's layout is fixed.
+std::uint32_t published_width(const HeapRecord& record);
+/// Gives the record its label as a published heap's.
+void set_published_width(HeapRecord& record, std::uint32_t width);
+
+struct Publication {
+  std::string name;
+  std::uint32_t read_width = 0;  // Zero for that of the current version.
+};
+
 /// Closes the heap for ever, as the next version of that name. Every write must be saved. The
 /// answer has the record, and is `kRetry` while a shard is under repair.
 struct PublishHeap {
   std::uint64_t request = 0;
   Ownership owner;
   std::string name;
-  FARHEAP_MESSAGE(64, field<1>(request), field<2>(owner), field<3>(name))
+  std::uint32_t read_width = 0;
+  FARHEAP_MESSAGE(64, field<1>(request), field<2>(owner), field<3>(name), field<4>(read_width))
 };
 
 struct ReaderName {

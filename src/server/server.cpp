@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/cpus.hpp"
+#include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
@@ -123,6 +124,7 @@ struct Server::Parts {
               Trimmer(holdings.store().pages(), options.preallocated_bytes),
               !options.metrics_listen.empty()} {
     tune_allocator();
+    holdings.reader_places().limit_descriptors(descriptor_limit());
     const auto coordinators = transport::Address::parse_list(options.coordinators);
     for (const std::string& plugin : options.plugins) agents.load_plugin(plugin);
     if (const std::vector<std::string>& command = options.plugin_command; !command.empty()) {

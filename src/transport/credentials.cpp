@@ -23,8 +23,19 @@ namespace {
 
 constexpr std::string_view kFileTag = "farheap-key-1";
 constexpr std::size_t kMaxFileBytes = 512;
+constexpr std::string_view kReadOnlySuffix = "+read-only";
 
 }  // namespace
+
+Identity Identity::of_key(std::string_view key_name) {
+  const bool only_reads = key_name.ends_with(kReadOnlySuffix);
+  if (only_reads) key_name.remove_suffix(kReadOnlySuffix.size());
+  return {std::string(key_name), only_reads};
+}
+
+std::string Identity::key_name() const {
+  return only_reads ? tenant + std::string(kReadOnlySuffix) : tenant;
+}
 
 bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](char c) {
@@ -48,24 +59,30 @@ std::string Credentials::fingerprint(std::string_view text) const {
 }
 
 Credentials Credentials::for_tenant(std::string_view tenant, std::uint64_t generation) const {
+  return for_holder({std::string(tenant)}, generation);
+}
+
+Credentials Credentials::for_holder(const Identity& holder, std::uint64_t generation) const {
+  const std::string& tenant = holder.tenant;
   if (!is_valid_name(tenant)) {
     throw InvalidArgument(fmt::format(
         "\"{}\" is not a tenant's name: use 1 to 64 letters, digits, '.', '_' and '-'", tenant));
   }
-  if (!identity.may_act_for(tenant)) {
+  if (!identity.is_pool() && identity != holder) {
     throw AccessDenied(fmt::format("the key is tenant {}'s, and cannot act for tenant {}",
-                                   identity.tenant, tenant));
+                                   identity.key_name(), holder.key_name()));
   }
   if (!identity.is_pool()) return *this;
   const std::string suffix = generation == 0 ? "" : fmt::format(" {}", generation);
-  return {{std::string(tenant)}, derive(fmt::format("tenant {}{}", tenant, suffix))};
+  return {holder, derive(fmt::format("tenant {}{}", holder.key_name(), suffix))};
 }
 
 Credentials Credentials::parse(std::string_view text) {
   const std::vector<std::string> words =
       absl::StrSplit(std::string(text), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
   const bool pool = words.size() == 3 && words[1] == "pool";
-  const bool tenant = words.size() == 4 && words[1] == "tenant" && is_valid_name(words[2]);
+  const bool tenant =
+      words.size() == 4 && words[1] == "tenant" && is_valid_name(Identity::of_key(words[2]).tenant);
   Credentials parsed;
   if (!(pool || tenant) || words[0] != kFileTag || words.back().size() != 2 * parsed.key.size() ||
       !std::ranges::all_of(words.back(), absl::ascii_isxdigit)) {
@@ -74,7 +91,7 @@ Credentials Credentials::parse(std::string_view text) {
         R"(not a farheap key: expected "{0} pool HEX" or "{0} tenant NAME HEX", with 64 digits)",
         kFileTag));
   }
-  if (tenant) parsed.identity.tenant = words[2];
+  if (tenant) parsed.identity = Identity::of_key(words[2]);
   std::ranges::copy(absl::HexStringToBytes(words.back()), parsed.key.begin());
   return parsed;
 }
@@ -122,7 +139,7 @@ std::string default_key_file() {
 
 std::string Credentials::to_text() const {
   return fmt::format("{} {} {}\n", kFileTag,
-                     identity.is_pool() ? "pool" : "tenant " + identity.tenant,
+                     identity.is_pool() ? "pool" : "tenant " + identity.key_name(),
                      absl::BytesToHexString(std::string(key.begin(), key.end())));
 }
 

@@ -2,6 +2,8 @@
 //
 // Nodes and operators hold the pool secret. A tenant's key is HMAC(pool secret, tenant's name), so
 // a node can check any tenant without a list of them, and a tenant can derive no other key.
+// A tenant's *read-only* key opens only its published heaps. It is derived, rotated and retired in
+// the same way, under a name of its own that no tenant can have, so neither key reveals the other.
 #pragma once
 
 #include <array>
@@ -15,11 +17,23 @@ namespace farheap::transport {
 /// Who holds a key.
 struct Identity {
   std::string tenant;  ///< Empty for a holder of the pool secret.
+  bool only_reads = false;
 
-  bool is_pool() const { return tenant.empty(); }
-  bool may_act_for(std::string_view other) const { return is_pool() || tenant == other; }
+  /// The inverse of `key_name`. It checks nothing.
+  static Identity of_key(std::string_view key_name);
+  /// What its key goes by in handshakes and secret files: "analytics", or "analytics+read-only".
+  std::string key_name() const;
+  bool is_pool() const { return tenant.empty() && !only_reads; }
+  bool may_read_published(std::string_view other) const { return is_pool() || tenant == other; }
+  bool may_act_for(std::string_view other) const {
+    return !only_reads && may_read_published(other);
+  }
   bool operator==(const Identity&) const = default;
 };
+
+/// How the message ends when a node refuses a read-only key for its age.
+inline constexpr std::string_view kKnowsNoReadOnlyKeys =
+    "is of release 0.6, which knows no read-only keys: upgrade every node";
 
 /// 1 to 64 letters, digits, '.', '_' and '-'.
 bool is_valid_name(std::string_view name);
@@ -36,6 +50,8 @@ struct Credentials {
   static Credentials generate_pool_secret();
   /// Throws AccessDenied if these are another tenant's, and InvalidArgument for a bad name.
   Credentials for_tenant(std::string_view tenant, std::uint64_t generation = 0) const;
+  /// The same for a tenant's key of either kind.
+  Credentials for_holder(const Identity& holder, std::uint64_t generation = 0) const;
 
   /// A key for one purpose, which reveals nothing about this one.
   Key derive(std::string_view purpose) const;

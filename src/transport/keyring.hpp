@@ -21,8 +21,8 @@ inline constexpr std::string_view kKeysProtocol = "farheap-keys/1";
 
 /// One connection that a node has accepted.
 struct KeyUser {
-  std::string tenant;
-  std::string key;  ///< Its fingerprint.
+  std::string tenant;  ///< An `Identity::key_name`.
+  std::string key;     ///< Its fingerprint.
   std::string name;
   std::string address;
 };

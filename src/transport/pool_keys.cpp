@@ -27,7 +27,9 @@ constexpr std::size_t kMaxSecretFileBytes = kMiB;
 }  // namespace
 
 std::string name_of_key(std::string_view tenant) {
-  return tenant.empty() ? "the pool's secret" : fmt::format("tenant {}'s key", tenant);
+  if (tenant.empty()) return "the pool's secret";
+  const Identity holder = Identity::of_key(tenant);
+  return fmt::format("tenant {}'s {}key", holder.tenant, holder.only_reads ? "read-only " : "");
 }
 
 PoolKeys PoolKeys::parse(std::string_view text) {
@@ -129,8 +131,8 @@ std::vector<Credentials> PoolKeys::accepted(std::string_view tenant) const {
   const auto [oldest, newest] = generations_of(tenant);
   std::vector<Credentials> keys;
   for (const Credentials& secret : secrets) {
-    keys.push_back(secret.for_tenant(tenant, newest));
-    if (oldest != newest) keys.push_back(secret.for_tenant(tenant, oldest));
+    keys.push_back(secret.for_holder(Identity::of_key(tenant), newest));
+    if (oldest != newest) keys.push_back(secret.for_holder(Identity::of_key(tenant), oldest));
   }
   return keys;
 }
@@ -142,11 +144,11 @@ bool PoolKeys::accepts(std::string_view tenant, std::string_view key_fingerprint
 }
 
 Credentials PoolKeys::newest_key(std::string_view tenant) const {
-  return newest_.for_tenant(tenant, generations_of(tenant).newest);
+  return newest_.for_holder(Identity::of_key(tenant), generations_of(tenant).newest);
 }
 
 Credentials PoolKeys::settled_key(std::string_view tenant) const {
-  return in_use().for_tenant(tenant, generations_of(tenant).oldest);
+  return in_use().for_holder(Identity::of_key(tenant), generations_of(tenant).oldest);
 }
 
 bool PoolKeys::is_rotating(std::string_view tenant) const {
@@ -182,7 +184,7 @@ PoolKeys PoolKeys::rotated(const std::string& tenant) const {
     next.old_ = newest_;
     next.newest_ = Credentials::generate_pool_secret();
   } else {
-    newest_.for_tenant(tenant);  // Refuses a bad name.
+    newest_.for_holder(Identity::of_key(tenant));  // Refuses a bad name.
     ++next.tenants_[tenant].newest;
   }
   return next;

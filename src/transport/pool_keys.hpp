@@ -14,7 +14,8 @@
 
 namespace farheap::transport {
 
-/// An empty `tenant` means the pool's secret. Whatever fails throws InvalidArgument.
+/// Each `tenant` is an `Identity::key_name`, and is empty for the pool's secret. Whatever fails
+/// throws InvalidArgument.
 class PoolKeys {
  public:
   /// Of a pool that has never rotated.

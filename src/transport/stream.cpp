@@ -104,8 +104,8 @@ bool Stream::enrol(Keyring& keyring) {
     self->schedule_turn();
   };
   enrolment_ =
-      keyring.admit({tls_.identity().tenant, tls_.client_key().fingerprint(), tls_.client_name(),
-                     peer_.to_string()},
+      keyring.admit({tls_.identity().key_name(), tls_.client_key().fingerprint(),
+                     tls_.client_name(), peer_.to_string()},
                     [&loop = loop_, end](Cut cut) { loop.post([end, cut] { end(cut); }); });
   return enrolment_ != nullptr;
 }

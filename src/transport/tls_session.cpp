@@ -37,7 +37,11 @@ SSL_SESSION* make_psk(SSL* ssl, const Credentials& credentials) {
   return made ? psk.release() : nullptr;
 }
 
-CloseReason explain_handshake_error(unsigned long error, std::string_view version) {
+CloseReason explain_handshake_error(unsigned long error, std::string_view version,
+                                    bool offered_read_only_key) {
+  // That is its answer to a name that no tenant can have.
+  if (offered_read_only_key && ERR_GET_REASON(error) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR)
+    return {Kind::kWrongKey, std::string(kKnowsNoReadOnlyKeys)};
   switch (ERR_GET_REASON(error)) {
     case SSL_R_BINDER_DOES_NOT_VERIFY:
       return {Kind::kWrongKey, "offered a key that is not from this pool, or was retired"};
@@ -102,9 +106,10 @@ struct TlsSession::Callbacks {
     if (colon == std::string_view::npos) return 0;
     const std::string_view tenant = claim.substr(0, colon);
     const std::string_view name = claim.substr(colon + 1);
-    if ((!tenant.empty() && !is_valid_name(tenant)) || !is_valid_name(name)) return 0;
+    const Identity claimed = Identity::of_key(tenant);
+    if ((!claimed.is_pool() && !is_valid_name(claimed.tenant)) || !is_valid_name(name)) return 0;
     // OpenSSL verifies the first key that this returns, and tries no other.
-    self.identity_.tenant = tenant;
+    self.identity_ = claimed;
     self.client_name_ = name;
     const std::vector<Credentials> keys =
         self.keys_ ? self.keys_->accepted(tenant) : PoolKeys(self.credentials_).accepted(tenant);
@@ -219,7 +224,7 @@ void TlsSession::start_handshake() {
   }
   identity_ = credentials_.identity;
   client_name_ = process_name();
-  psk_identity_ = identity_.tenant + ":" + client_name_;
+  psk_identity_ = identity_.key_name() + ":" + client_name_;
   SSL_set_alpn_protos(ssl_.get(), as_unsigned(protocols_.data()), protocols_.size());
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);  // Against no authority, so always refused.
   SSL_set_connect_state(ssl_.get());
@@ -232,7 +237,8 @@ TlsSession::~TlsSession() {
 
 void TlsSession::note_error(int result) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
-  failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1));
+  failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1),
+                                     is_client() && identity_.only_reads);
   ERR_clear_error();
 }
 

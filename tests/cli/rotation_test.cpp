@@ -177,6 +177,36 @@ TEST_F(Rotation, ATenantsKeyChangesUnderAnOpenHeap) {
   succeeds({"heap", "export", "test", scratch("export")});
 }
 
+TEST_F(Rotation, AReadOnlyKeyRotatesAndIsRevokedApartFromItsTenants) {
+  Heap draft = Heap::open("draft");
+  for (const std::uint64_t key : {1, 2}) draft.root<Map>("map").put(key, "published");
+  draft.publish("table");
+  const std::string file = scratch("analyst.key");
+  succeeds({"tenant", "key", "default", file, "--read-only"});
+  copy(file, scratch("old.key"));
+  Heap reader = Heap::open_published("table", {.key_file = file});
+  const Map map = reader.root<Map>("map");
+
+  step({"tenant", "rotate", "default", "--read-only"});
+  const nlohmann::json users = farheap({"key", "status", "--json"}).json()["old_key_users"];
+  ASSERT_EQ(users.size(), 1U);
+  EXPECT_EQ(users[0]["tenant"], "default+read-only");
+  is_refused({"tenant", "retire", "default"}, "is not being rotated");
+  is_refused({"tenant", "retire", "default", "--read-only"}, "-" + std::to_string(getpid()));
+  EXPECT_EQ(map.get(1), "published");
+  step({"tenant", "retire", "default", "--read-only", "--force"});
+  EXPECT_TRUE(eventually(
+      [&] { return farheap({"key", "status", "--json"}).json()["old_key_users"].empty(); }));
+  for_each_node([&](NodeKind kind, auto index) {
+    EXPECT_FALSE(accepts(kind, index, scratch("old.key")));
+    EXPECT_TRUE(accepts(kind, index, pool().key_file()));
+  });
+
+  succeeds({"tenant", "key", "default", scratch("new.key"), "--read-only"});
+  fs::rename(scratch("new.key"), file);
+  EXPECT_EQ(map.get(2), "published");
+}
+
 TEST_F(Rotation, AKeyInUseIsRetiredOnlyByForceWhichEndsItsConnections) {
   Heap held = Heap::open("test", {.timeout = 10s});
   Map map = held.root<Map>("map");

@@ -155,7 +155,11 @@ ModelPool::Node& ModelPool::leader() {
 
 void ModelPool::send(const ControlMessage& request, LinkId link) {
   Coordinator& machine = *(nodes.size() == 1 ? nodes.front() : leader()).machine;
-  machine.link_opened(link, link == kOperator ? "" : link == kStranger ? "stranger" : "default");
+  machine.link_opened(link,
+                      link == kOperator   ? ""
+                      : link == kStranger ? "stranger"
+                                          : "default",
+                      link == kReadOnly);
   ControlMessage labelled = request;
   auto* open = std::get_if<OpenHeap>(&labelled);
   if (open != nullptr && open->label.empty()) {

@@ -75,6 +75,7 @@ class ModelPool : public ::testing::Test {
   static constexpr LinkId kStranger = kClient + 3;
   static constexpr LinkId kOperator = kClient + 4;
   static constexpr LinkId kHastyOperator = kClient + 5;
+  static constexpr LinkId kReadOnly = kClient + 6;  // With the read-only key of "default".
 
   Policy policy;
   Instant now = Instant{} + 1h;

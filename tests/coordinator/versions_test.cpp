@@ -1,4 +1,7 @@
 // The leader's part in published heaps. sim/hazards/published_test.cpp has real readers.
+#include <algorithm>
+#include <ranges>
+
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -6,13 +9,28 @@ namespace {
 
 class Versions : public ModelPool {
  protected:
-  protocol::HeapReply publish(HeapId heap) {
+  protocol::HeapReply publish(HeapId heap, std::uint32_t read_width = 0) {
     protocol::Ownership ownership = owner(heap);
     ownership.token = record(heap).owner_token;
-    return insist(protocol::PublishHeap{.owner = ownership, .name = "table"});
+    return insist(
+        protocol::PublishHeap{.owner = ownership, .name = "table", .read_width = read_width});
   }
   protocol::HeapReply open_to_read(LinkId link = kClient) {
     return insist(protocol::OpenPublished{.name = "table", .reader = {7, "reader"}}, link);
+  }
+  /// The most copies that one server has, less the fewest.
+  std::size_t unevenness(HeapId heap) const {
+    std::map<ServerId, std::size_t> copies;
+    for (const protocol::Shard& shard : record(heap).shards) {
+      for (const protocol::Member& member : shard.members) ++copies[member.server];
+    }
+    const auto [least, most] = std::ranges::minmax(copies | std::views::values);
+    return most - least;
+  }
+  void expect_calm() {
+    const std::size_t before = transactions_with_writes;
+    run_for(90s);
+    EXPECT_EQ(transactions_with_writes, before);
   }
 };
 
@@ -68,6 +86,145 @@ TEST_F(Versions, TheCurrentOneComesBackToAnEmptyEtcd) {
   const protocol::HeapReply reply = open_to_read();
   ASSERT_TRUE(reply.record);
   EXPECT_EQ(protocol::shown_name(reply.record.value_or(HeapRecord{})), "table@2");
+}
+
+TEST_F(Versions, TheCurrentOneComesBackToAnEmptyEtcdWithItsWidth) {
+  start(12);
+  const HeapId heap = open("draft", kMiB);
+  publish(heap, 12);
+  run_for(20s);
+  store = {};
+  restart_coordinator(0);
+  run_for(5s);
+  recover();
+  run_for(90s);
+  EXPECT_EQ(members(heap).size(), 12U);
+}
+
+TEST_F(Versions, OneIsSpreadEvenlyOverItsWidthAndStaysSo) {
+  start(40);
+  for (int other = 0; other < 10; ++other) open(std::to_string(other), (1 + other) * 100 * kKiB);
+  const HeapId heap = open("draft", kMiB);
+  ASSERT_LT(members(heap).size(), 12U);
+  publish(heap, 32);
+  run_for(60s);
+  EXPECT_EQ(members(heap).size(), 32U);
+  EXPECT_EQ(unevenness(heap), 0U);
+  expect_calm();
+
+  kill(*members(heap).begin());
+  run_for(90s);
+  EXPECT_GE(members(heap).size(), 32U);
+  EXPECT_LE(unevenness(heap), 1U);
+  EXPECT_TRUE(settled(heap));
+  expect_calm();
+
+  const HeapId next = open("draft", kMiB);
+  publish(next);
+  run_for(60s);
+  EXPECT_EQ(members(next).size(), 32U);
+}
+
+TEST_F(Versions, AWidthBeyondThePoolTakesInEachServerThatJoins) {
+  policy.rebalance = false;
+  start(0);
+  for (int i = 0; i < 12; ++i) add_server(i % 2 == 0 ? "left" : "right");
+  run_for(5s);
+  const HeapId heap = open("draft", kMiB);
+  publish(heap, UINT32_MAX);
+  run_for(30s);
+  EXPECT_EQ(members(heap).size(), 12U);
+  EXPECT_LE(unevenness(heap), 1U);
+  add_server("left");
+  run_for(30s);
+  EXPECT_EQ(members(heap).size(), 13U);
+  for (const protocol::Shard& shard : record(heap).shards)
+    EXPECT_NE(shard.members[0].server % 2, shard.members[1].server % 2);
+  expect_calm();
+}
+
+TEST_F(Versions, OneWhoseReadersKeepServersHotWidensUntilTheyAreNot) {
+  constexpr double kCoresWanted = 12;
+  start(64);
+  const HeapId heap = open("draft", 16 * kKiB);
+  publish(heap);
+  double hottest = 0;
+  run_for(120s, [&] {
+    std::map<ServerId, double> cores;
+    const HeapRecord now_stored = record(heap);
+    for (const protocol::Shard& shard : now_stored.shards) {
+      for (const protocol::Member& member : shard.members) {
+        if (member.complete()) cores[member.server] += kCoresWanted / 2 / policy.shard_count;
+      }
+    }
+    hottest = std::ranges::max(cores | std::views::values);
+    for (ServerId id = 1; id <= servers.size(); ++id) {
+      const auto percent = static_cast<std::uint32_t>(100 * std::min(cores[id], 1.0));
+      server(id).busy_percent = percent;
+      if (percent < protocol::kHotPercent || (now - Instant{}) % 250ms != 0ms) continue;
+      leader().machine->receive(id, protocol::LoadReport{.heaps = {{heap, 10 * percent}}}, now);
+    }
+  });
+  EXPECT_LT(100 * hottest, protocol::kHotPercent);
+  EXPECT_LE(members(heap).size(), 40U);
+}
+
+TEST_F(Versions, ReadersAreBoundedAndCanAllOpenTheNextVersion) {
+  policy.most_readers = 6;
+  start(3);
+  const auto open_as = [&](std::uint64_t token) {
+    return insist(protocol::OpenPublished{.name = "table", .reader = {token}}).verdict;
+  };
+  const HeapId first = open("one");
+  publish(first);
+  for (const std::uint64_t token : {1, 2, 3, 3}) EXPECT_EQ(open_as(token), Verdict::kOk);
+  EXPECT_EQ(open_as(4), Verdict::kPoolFull);
+  publish(open("two"));
+  for (const std::uint64_t token : {4, 5, 6}) EXPECT_EQ(open_as(token), Verdict::kOk);
+  publish(open("three"));
+  EXPECT_EQ(open_as(7), Verdict::kPoolFull);
+  ask(protocol::RenewLease{.heap = first, .reader = {1}, .is_leaving = true});
+  EXPECT_EQ(open_as(7), Verdict::kOk);
+}
+
+// Each kind is sent as the heap's owner would send it, so a kind that is added later is tried too.
+TEST_F(Versions, AReadOnlyKeyOpensAndRenewsAndEveryOtherMessageIsRefused) {
+  start(3);
+  const HeapId version = open("draft");
+  publish(version);
+  const HeapId live = open("live");
+  run_for(5s);
+  const auto before = std::pair(record(version), record(live));
+  std::size_t denied = 0;
+  const auto try_kind = [&]<class Message>(Message message) {
+    if constexpr (requires { message.owner.token; }) {
+      message.owner = owner(live);
+      message.owner.token = record(live).owner_token;
+    }
+    if constexpr (requires { message.name = "live"; }) message.name = "live";
+    if constexpr (requires { message.destroy; }) message.destroy = true;
+    if constexpr (requires { message.take_over; }) message.take_over = true;
+    if constexpr (requires { message.heap = live; }) message.heap = live;
+    const protocol::HeapReply reply = ask(message, kReadOnly);
+    EXPECT_FALSE(reply.record) << typeid(Message).name();
+    if constexpr (std::is_same_v<Message, protocol::OperatorCall>) {
+      EXPECT_EQ(std::get<protocol::OperatorReply>(inboxes[kReadOnly].at(0)).verdict,
+                Verdict::kDenied);
+    } else if (!inboxes[kReadOnly].empty() && !std::is_same_v<Message, protocol::OpenPublished> &&
+               !std::is_same_v<Message, protocol::RenewLease>) {
+      EXPECT_EQ(reply.verdict, Verdict::kDenied) << typeid(Message).name();
+      ++denied;
+    }
+  };
+  [&]<class... Kind>(std::type_identity<std::variant<Kind...>>) {
+    (try_kind(Kind{}), ...);
+  }(std::type_identity<protocol::ControlMessage>{});
+  EXPECT_GE(denied, 17U);
+  run_for(5s);
+  EXPECT_TRUE(before == std::pair(record(version), record(live)));
+  EXPECT_EQ(status().heaps, 2U);
+  EXPECT_TRUE(open_to_read(kReadOnly).record);
+  EXPECT_TRUE(ask(protocol::RenewLease{.heap = version, .reader = {7}}, kReadOnly).record);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <fstream>
 #include <numeric>
 #include <sstream>
 
@@ -261,14 +263,33 @@ TEST_F(Published, AVectorIsQueried) {
   EXPECT_EQ(out.str(), "fare\n3\n4\n");
 }
 
-// It passes while the bug shows. An eviction takes a write pin, which a reader's gate refuses.
-TEST_F(Published, KnownBugAReaderCannotEvictAnObject) {
-  build_rates(3).publish("rates");
+TEST_F(Published, AReaderEvictsFromEveryContainer) {
+  Heap built = build_rates(3);
+  Containers(built).fill();
+  built.publish("rates");
   Heap heap = Heap::open_published("rates");
   const Ptr<std::uint64_t> factor = heap.root<std::uint64_t>("factor");
   EXPECT_EQ(factor.load(), 3U);
-  EXPECT_THROW(factor.evict(), UsageError);
+  factor.evict();
+  EXPECT_FALSE(factor.is_local());
   EXPECT_EQ(factor.load(), 3U);
+  {
+    const auto guard = factor.read();
+    EXPECT_THROW(factor.evict(), UsageError);
+  }
+
+  const Containers all(heap);
+  all.expect_full();
+  constexpr int kLast = Containers::kCount - 1;
+  all.map.ref(1).evict();
+  all.tree.evict(1);
+  all.lists.evict(1);
+  all.list.evict(all.list.begin());
+  all.queue.evict(kLast);
+  all.vector.evict(kLast);
+  EXPECT_FALSE(all.map.ref(1).is_local() || all.tree.is_local(1) || all.queue.is_local(kLast) ||
+               all.vector.is_local(kLast));
+  all.expect_full();
 }
 
 const VictimRole kScribbler("scribbler", [](Progress& progress, std::uint64_t /*unused*/) {
@@ -440,6 +461,75 @@ TEST_F(Published, ANameThatIsBothAHeapsAndAVersionsNeedsAnId) {
     if (!heap.contains("version")) farheap({"heap", "remove", heap["id"].get<std::string>()});
   }
   EXPECT_THAT(farheap({"heap", "get", "rates@1", "rates", "7"}).output, HasSubstr("21"));
+}
+
+TEST_F(Published, AVersionIsClonedByItsNameAndIsNotUpgraded) {
+  build_rates(3).publish("rates");
+  Heap::clone("rates@1", "copy");
+  EXPECT_THROW(Heap::clone("rates@2", "other"), NotFound);
+  Heap copy = Heap::open("copy");
+  EXPECT_TRUE(has_rates(copy, 3));
+  copy.root<Rates>("rates").put(0, 1);
+  const Outcome upgrade = farheap({"heap", "upgrade", "rates@1"});
+  EXPECT_NE(upgrade.status, 0);
+  EXPECT_THAT(upgrade.output, HasSubstr("is published"));
+}
+
+TEST_F(Published, AReadOnlyKeyReadsVersionsAndDoesNothingElse) {
+  const std::string key = pool().folder() / "analyst.key";
+  ASSERT_EQ(farheap({"tenant", "key", "default", key, "--read-only"}).status, 0);
+  build_rates(3).publish("rates");
+  build_rates(4).close();
+  const HeapOptions analyst{.key_file = key};
+  Heap heap = Heap::open_published("rates", analyst);
+  EXPECT_TRUE(has_rates(heap, 3));
+  EXPECT_EQ(std::ranges::distance(heap.root<Rates>("rates")), kRates);
+
+  const auto denied = ThrowsMessage<AccessDenied>(HasSubstr("read-only"));
+  EXPECT_THAT([&] { Heap::open("draft", analyst); }, denied);
+  EXPECT_THAT([&] { Heap::open("new", analyst); }, denied);
+  EXPECT_THAT([&] { Heap::clone("draft", "copy", analyst); }, denied);
+  EXPECT_THAT([&] { Heap::clone("rates@1", "copy", analyst); }, denied);
+  EXPECT_THAT([&] { heap.temporary<Rates>(); },
+              ThrowsMessage<AccessDenied>(HasSubstr("scratch_key_file")));
+  EXPECT_THROW(Heap::open_published("draft", analyst), NotFound);
+  EXPECT_EQ(pool().status().heaps, 2U);
+
+  // The word in its file grants nothing.
+  std::string text = contents_of(key);
+  std::ofstream(key + ".edited") << text.erase(text.find('+'), std::strlen("+read-only"));
+  EXPECT_THROW(Heap::open("draft", {.key_file = key + ".edited"}), AccessDenied);
+
+  Heap::open("draft").publish("rates");
+  heap = heap.open_newer().value();
+  EXPECT_TRUE(has_rates(heap, 4));
+  heap.close();
+  heap = Heap::open_published(
+      "rates", {.key_file = key, .scratch_key_file = pool().tenant_key_file("analyst")});
+  auto notes = heap.temporary<Rates>();
+  notes.put(1, 2);
+  EXPECT_EQ(notes.get(1), 2U);
+}
+
+class PublishedWidely : public Published {
+ protected:
+  static constexpr std::size_t kServers = 6;
+
+  cluster::ClusterOptions pool_options() const override {
+    return {.servers = kServers, .coordinator_flags = {"--read-width=1", "--scatter-width=1"}};
+  }
+};
+
+TEST_F(PublishedWidely, AVersionSpreadsUnderItsReader) {
+  build_rates(3).publish("rates", {.read_width = kServers});
+  Heap heap = Heap::open_published("rates");
+  const auto rates = heap.root<Rates>("rates");
+  EXPECT_TRUE(eventually([&] {
+    const nlohmann::json shown = farheap({"heap", "show", "rates@1", "--json"}).json();
+    for (std::uint64_t key = 0; key < kRates; ++key) rates.ref(key).evict();
+    EXPECT_TRUE(has_rates(heap, 3));
+    return shown["server_count"] == kServers && shown["moving_shards"] == 0;
+  }));
 }
 
 }  // namespace

@@ -56,7 +56,7 @@ void TestServer::tell_coordinators(const protocol::ControlMessage& message) {
   told.push_back(message);
 }
 
-TestOwner::TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::string& tenant)
+TestOwner::TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::string& key_name)
     : hello{.server = server,
             .heap = pool.record.heap,
             .owner_epoch = pool.record.owner_epoch,
@@ -65,7 +65,7 @@ TestOwner::TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::st
       pool_(pool),
       server_(pool.server(server)),
       connection_(++pool.last_connection_) {
-  server_.replica.on_accept(connection_, {tenant});
+  server_.replica.on_accept(connection_, transport::Identity::of_key(key_name));
 }
 
 protocol::DataReply::Body TestOwner::ask(protocol::DataRequest::Body request) {

@@ -59,7 +59,7 @@ class TestServer final : public Outputs {
 /// An owner's connection to one server. It writes to shard 0.
 class TestOwner {
  public:
-  TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::string& tenant = "blue");
+  TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::string& key_name = "blue");
 
   /// The reply's views last as long as the test.
   protocol::DataReply::Body ask(protocol::DataRequest::Body request);

@@ -295,8 +295,8 @@ class OpenCache final : public CacheCore,
     if (!is_live) return false;
     take(entry.bytes().substr(sizeof header));
     entry.reset();
-    if (header.used == 0 && !unwrap(space()).heap().is_published())
-      entries_.note_use(key, header.ticket);
+    if (header.used == 0)
+      unwrap(space()).keep_books([&] { entries_.note_use(key, header.ticket); });
     return true;
   }
 

@@ -141,26 +141,22 @@ void SecondChance::before_flush() {
 // Returns false if there was nothing left to count.
 bool SecondChance::recount_some(Caller caller) {
   if (!recount_.has_work()) return false;
-  const auto add_to_totals = [&](std::string_view key, std::string_view entry) {
+  const runtime::Space& space = unwrap(space_);
+  std::optional<Checkpoint::Change> change;
+  space.keep_books([&] { change.emplace(checkpoint_); });
+  const auto count = [&](std::string_view key, std::string_view entry) {
     ++entries_;
     used_bytes_ += entry_charge(key, entry.size());
-  };
-  // A reader needs no line, and can store none.
-  if (unwrap(space_).heap().is_published()) {
-    return recount_.step(
-        add_to_totals, [](std::string_view) {}, [](std::string_view) { return false; });
-  }
-  const Checkpoint::Change change(checkpoint_);
-  const auto count = [&](std::string_view key, std::string_view entry) {
-    add_to_totals(key, entry);
-    log_.push(EntryHeader::of(entry).ticket, key);
+    space.keep_books([&] { log_.push(EntryHeader::of(entry).ticket, key); });
   };
   const auto erase_old_log = [&](std::string_view key) {
-    if (!Checkpoint::owns(key) && !log_.owns(key)) space_.erase(key);
+    if (!Checkpoint::owns(key) && !log_.owns(key)) space.keep_books([&] { space_.erase(key); });
   };
-  recount_.step(count, erase_old_log,
-                std::bind_front(&SecondChance::erase_oversize_for, this, caller));
-  make_room_in_log_unless_full();
+  const auto erase_oversize = [&](std::string_view key) {
+    return space.keep_books([&] { return erase_oversize_for(caller, key); });
+  };
+  recount_.step(count, erase_old_log, erase_oversize);
+  space.keep_books([&] { make_room_in_log_unless_full(); });
   return true;
 }
 

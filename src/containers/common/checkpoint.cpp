@@ -85,9 +85,11 @@ void Checkpoint::recover_once(Restore restore) {
   std::string summary = stored.bytes.value_or("");
   const bool marked = stored_mark.bytes || stored_mark.is_lost;
   const bool is_new = summary.empty() && !stored.is_lost && !marked;
-  if (summary.empty() && !stored.is_lost && !unwrap(space_).heap().is_published()) {
-    mark();
-    put_without_credit(kSummaryKey, summary_bytes_);
+  if (summary.empty() && !stored.is_lost) {
+    unwrap(space_).keep_books([&] {
+      mark();
+      put_without_credit(kSummaryKey, summary_bytes_);
+    });
   }
   if (summary.find_first_not_of('\0') == std::string::npos) summary.clear();
   restore(is_new                      ? State::kNew

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "coordinator/balance/version_spreader.hpp"
 #include "coordinator/repair/repair.hpp"
 #include "coordinator/repair/repair_room.hpp"
 
@@ -94,8 +95,7 @@ void Balancer::tick() {
     make_room_for_repair();
     if (pool_.now < clearing_until_) return;
   }
-  if (!pool_.policy.rebalance) return;
-  widener_.tick();
+  if (pool_.policy.rebalance) widener_.tick();
   survey();
   // Moves would take bandwidth from a repair. One that is stuck may need the room that they make.
   const auto repairs = [](const Server* server) {
@@ -112,6 +112,8 @@ void Balancer::tick() {
       std::ranges::any_of(pool_.roster.servers(), drains)) {
     return;
   }
+  spread_versions(pool_);
+  if (!pool_.policy.rebalance) return;
   leave_out_unsteady();
   if (!ranked_.empty()) even_out();
   gatherer_.run();
@@ -192,8 +194,10 @@ bool Balancer::unload(Server& source, bool urgent) {
       if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
       Heap& heap = *pool_.catalog.find(id);
       // Otherwise the move that cooled a server would be the first to be undone.
-      const bool stays = !may_widen && heap.moved_for_load_at != Instant{} &&
-                         pool_.now - heap.moved_for_load_at < kMoveForLoadStandsFor;
+      const bool stays =
+          !may_widen && (protocol::published_width(heap.record) != 0 ||
+                         (heap.moved_for_load_at != Instant{} &&
+                          pool_.now - heap.moved_for_load_at < kMoveForLoadStandsFor));
       if (stays || (!may_widen && heap.snapshots.any(pool_.now)) || !pool_.confirmed(heap))
         continue;
       const std::vector<ShardIndex> shards = movable_shards(pool_, heap, source, urgent);

@@ -52,7 +52,7 @@ void Gatherer::run() {
     last_name_ = next->first;
     Heap& heap = *pool_.catalog.find(next->second);
     if (heap.surges.within(kCalmBeforeGathering, pool_.now) || heap.snapshots.any(pool_.now) ||
-        !pool_.has_heard_readers())
+        !pool_.has_heard_readers() || protocol::published_width(heap.record) != 0)
       continue;
     const HeapSpread spread(pool_, heap, levels);
     if (!spread.has_strays(Role::kPreferred) && !spread.has_strays(Role::kSecond)) continue;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "coordinator/balance/version_spreader.hpp"
 #include "coordinator/repair/repair.hpp"
 
 namespace farheap::coordinator {
@@ -74,6 +75,7 @@ void LoadSpreader::cool(Server& server, HotServer& state) {
       if (server.rates.busy_share <= cool_share(pool_.policy) || (changed && just_one)) break;
       Heap* heap = pool_.catalog.find(load.heap);
       if (heap == nullptr || load.millicores == 0 || !pool_.confirmed(*heap)) continue;
+      if (protocol::is_published(heap->record)) continue;  // Its readers ask both copies alike.
       const std::size_t shards = shards_read_from(*heap, server).size();
       if (shards == 0) continue;
       changed |= std::invoke(change, this, server, *heap,
@@ -86,11 +88,24 @@ void LoadSpreader::cool(Server& server, HotServer& state) {
   // One kind of change at a time, since each makes the heaps' loads out of date.
   const bool swapped = each_heap(&LoadSpreader::swap_within_homes, false) ||
                        each_heap(&LoadSpreader::swap_every_shard, false);
-  if (!swapped && !(may_move && each_heap(&LoadSpreader::move_preferred_copies, true))) return;
+  if (!swapped && !(may_move && (widen_a_version(server, state, scale) ||
+                                 each_heap(&LoadSpreader::move_preferred_copies, true)))) {
+    return;
+  }
   state.changed_at = pool_.now;
   pool_.actions.events.push_back(
       fmt::format("server {} at {} is hot, so {}", hex_id(server.id()), server.about.address,
                   swapped ? "some reads go to other copies" : "some shards move off it"));
+}
+
+bool LoadSpreader::widen_a_version(const Server& server, const HotServer& state, double scale) {
+  return std::ranges::any_of(state.heaps, [&](const protocol::HeapLoad& load) {
+    Heap* heap = pool_.catalog.find(load.heap);
+    const double share = scale * load.millicores / 1000.0 / workers_of(server);
+    return heap != nullptr && !heap->record.removed && protocol::is_published(heap->record) &&
+           share >= least_gap_share(pool_.policy) && pool_.confirmed(*heap) &&
+           widen_hot_version(pool_, *heap, cool_share(pool_.policy));
+  });
 }
 
 bool LoadSpreader::swap_within_homes(Server& server, Heap& heap, double shard_cores) {

@@ -1,7 +1,7 @@
 // Moves reads away from hot servers, by the load that they measure.
 //
 // It first makes second copies the preferred ones, which moves no data. Only a server that stays
-// hot after that has shards moved off it. Nothing that it does widens a heap, and every change
+// hot after that has shards moved off it. It widens only published heaps, and every other change
 // leaves its recipients cooler than the hot server was, so changes end.
 #pragma once
 
@@ -30,6 +30,8 @@ class LoadSpreader {
   using Shift = std::map<ServerId, double>;
 
   void cool(Server& server, HotServer& state);
+  /// Returns whether it has. `scale` turns the heaps' estimated loads into measured ones.
+  bool widen_a_version(const Server& server, const HotServer& state, double scale);
   // Each of these returns whether it changed anything. `shard_cores` is the load of one shard.
   bool swap_within_homes(Server& server, Heap& heap, double shard_cores);
   bool swap_every_shard(Server& server, Heap& heap, double shard_cores);

@@ -8,6 +8,7 @@
 #include "base/units.hpp"
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/heaps/ownership.hpp"
+#include "coordinator/heaps/versions.hpp"
 #include "coordinator/placement/space.hpp"
 #include "protocol/unfinished_name.hpp"
 
@@ -46,7 +47,7 @@ HeapReply check_room_for_clone(Pool& pool, const Heap& original) {
         .verdict = Verdict::kPoolFull,
         .message = fmt::format("a clone of heap '{}' needs {}, and {} has {} left; {}, "
                                "or export the heap, which needs no room",
-                               original.record.name, format_bytes(needed), whose,
+                               protocol::shown_name(original.record), format_bytes(needed), whose,
                                format_bytes(room), advice)};
   };
   const auto quota = pool.catalog.quotas().find(tenant);
@@ -61,7 +62,7 @@ HeapReply check_room_for_clone(Pool& pool, const Heap& original) {
 HeapReply look_up(Pool& pool, const std::string& tenant, const protocol::FindHeap& request) {
   if (!pool.standstill.empty()) return {.verdict = Verdict::kRetry, .message = pool.standstill};
   std::vector<Heap*> heaps;
-  if (request.heap == 0) heaps = pool.catalog.named(tenant, request.name);
+  if (request.heap == 0) heaps = heaps_shown_as(pool, tenant, request.name);
   if (Heap* heap = tenants_heap(pool, tenant, request.heap)) heaps.push_back(heap);
   // Sizes, too, are unknown until the servers have reported.
   if (heaps.empty() || request.clone_name) {

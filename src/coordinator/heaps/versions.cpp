@@ -9,7 +9,6 @@
 #include "base/check.hpp"
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/heaps/ownership.hpp"
-#include "protocol/owner_label.hpp"
 #include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
@@ -72,7 +71,7 @@ HeapReply check_publication(Pool& pool, const Heap& heap, const protocol::Publis
   return {};
 }
 
-void make_next_version(Pool& pool, Heap& heap, const std::string& name) {
+void make_next_version(Pool& pool, Heap& heap, const std::string& name, std::uint32_t width) {
   FARHEAP_CHECK(!protocol::is_published(heap.record));
   const std::vector<Heap*> earlier = versions_of(pool, heap.record.tenant, name);
   const PublishedName next{name,
@@ -81,11 +80,10 @@ void make_next_version(Pool& pool, Heap& heap, const std::string& name) {
       fmt::format("heap {} is published as '{}'", hex_id(heap.id()), next.shown()));
   pool.catalog.rename(heap, next.stored());
   HeapRecord& record = pool.catalog.edit(heap);
-  const Epoch kept_since = protocol::kept_since(record);
+  if (width == 0 && !earlier.empty()) width = protocol::published_width(earlier.back()->record);
+  protocol::set_published_width(record, width);
   ++record.owner_epoch;
   record.owner_token = 0;
-  record.owner_label = protocol::keepers_label("its readers");
-  protocol::set_kept_since(record, kept_since);
   heap.owner_link = 0;
   heap.complaints.clear();
   pool.readers.note_new(heap.id());
@@ -102,7 +100,7 @@ HeapReply publish_heap(Pool& pool, const std::string& tenant,
     if (heap == nullptr || reply.verdict != Verdict::kOk) return reply;
     reply = check_publication(pool, *heap, request);
     if (reply.verdict != Verdict::kOk) return reply;
-    make_next_version(pool, *heap, request.name);
+    make_next_version(pool, *heap, request.name, request.read_width);
   }
   HeapReply reply = await_servers_of_name(pool, *heap);
   if (reply.verdict == Verdict::kOk) reply.record = heap->record;
@@ -129,6 +127,14 @@ HeapReply find_current_version(Pool& pool, const std::string& tenant,
             .message = fmt::format("heap '{}' is sealed, since a disk that came back old may have "
                                    "lost a part of it; publish another version",
                                    protocol::shown_name(heap.record))};
+  }
+  if (!pool.readers.has_place(heap.id(), request.reader.token, pool.policy.most_readers)) {
+    return {
+        .verdict = Verdict::kPoolFull,
+        .message = fmt::format("heap '{}' cannot have more readers: the leader takes {} for each "
+                               "version, and {} in all, by its limit on open files",
+                               protocol::shown_name(heap.record), pool.policy.most_readers / 2,
+                               pool.policy.most_readers)};
   }
   return {.record = heap.record};
 }
@@ -158,6 +164,14 @@ std::vector<Heap*> versions_of(Pool& pool, const std::string& tenant, std::strin
                                                   : one->id() < other->id();
   });
   return versions;
+}
+
+std::vector<Heap*> heaps_shown_as(Pool& pool, const std::string& tenant, const std::string& name) {
+  std::vector<Heap*> heaps = pool.catalog.named(tenant, name);
+  if (const auto version = PublishedName::parse(name)) {
+    for (Heap* heap : pool.catalog.named(tenant, version->stored())) heaps.push_back(heap);
+  }
+  return heaps;
 }
 
 void serve_versions(Pool& pool, LinkId link, const std::string& tenant,

@@ -13,6 +13,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/file_descriptor.hpp"
 #include "base/random_id.hpp"
 #include "coordinator/coordinator.hpp"
 #include "coordinator/io/key_poll.hpp"
@@ -81,6 +82,12 @@ class Throttle {
   Instant quiet_until_;
 };
 
+// Each reader holds a link, and a third of the descriptors is kept for everyone else.
+Policy within_descriptor_limit(Policy policy) {
+  policy.most_readers = std::min(policy.most_readers, descriptor_limit() / 3 * 2);
+  return policy;
+}
+
 }  // namespace
 
 class Service::Driver {
@@ -97,8 +104,8 @@ class Service::Driver {
                    .max_handshakes = 8192,
                    .on_refused = [this](const auto& reason) { peer_log_.warn(reason.message); },
                    .keyring = &keyring_}),
-        machine_(options.policy, name_of(listener_.endpoint()), random_id(), Clock::now(),
-                 home_of(*keyring_.keys(), options.etcd)) {
+        machine_(within_descriptor_limit(options.policy), name_of(listener_.endpoint()),
+                 random_id(), Clock::now(), home_of(*keyring_.keys(), options.etcd)) {
     machine_.recall_pool(memo_.load_pool());
     if (std::optional<ServerList> noted = memo_.load()) {
       noted_servers_ = noted->size();
@@ -134,7 +141,7 @@ class Service::Driver {
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
     connection->translate_with(protocol::ControlTranslator());
-    machine_.link_opened(link, connection->identity().tenant);
+    machine_.link_opened(link, connection->identity().tenant, connection->identity().only_reads);
     connection->set_handlers(
         {.on_frame = [this, link, decoder = protocol::ControlDecoder()](
                          auto frame) mutable { receive(link, decoder.decode(frame)); },

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "coordinator/heaps/versions.hpp"
 #include "coordinator/operator/json_names.hpp"
 #include "coordinator/operator/recovery_calls.hpp"
 #include "coordinator/operator/refusal.hpp"
@@ -114,11 +115,7 @@ Heap& OperatorDesk::Call::find_heap() {
   }
   const std::string name = get_name(arguments_, "heap");
   const std::string tenant = arguments_.value("tenant", "default");
-  std::vector<Heap*> heaps = pool_.catalog.named(tenant, name);
-  // An ordinary heap, such as the import of a version, may have a version's name.
-  if (const auto version = protocol::PublishedName::parse(name)) {
-    for (Heap* heap : pool_.catalog.named(tenant, version->stored())) heaps.push_back(heap);
-  }
+  const std::vector<Heap*> heaps = heaps_shown_as(pool_, tenant, name);
   if (heaps.size() == 1) return *heaps.front();
   if (heaps.size() > 1) {
     throw Refusal(Verdict::kInvalid, fmt::format("several heaps are named '{}'; give an ID", name));

@@ -131,6 +131,7 @@ Json heap_json(Pool& pool, const Heap& heap) {
   set_name(json, "name", protocol::shown_name(record));
   if (const auto published = protocol::PublishedName::in(record.name)) {
     json["version"] = published->version;
+    json["read_width"] = protocol::published_width(record);
     json["reader_count"] = pool.readers.of(heap.id()).size();
   }
   return json;

@@ -182,11 +182,14 @@ std::optional<Epoch> Catalog::stalled_since(const Heap& heap, ShardIndex index) 
 void Catalog::send_record(Heap& heap, const Server& server) {
   if (!heap.published) return;
   // A server that has missed both histories could no longer follow the one that has the data.
-  const auto holds_it = [&](const auto& entry) {
-    const protocol::HeapReport* report = entry.second.report_on(heap.id());
+  // Only one that the record names can have data under it.
+  const auto holds_it = [&](const protocol::ServerAddress& named) {
+    const Server* holder = roster_.find(named.server);
+    const protocol::HeapReport* report = holder != nullptr ? holder->report_on(heap.id()) : nullptr;
     return report != nullptr && report->record == heap.published->id;
   };
-  if (disputed_.contains(heap.id()) && std::ranges::none_of(roster_.servers(), holds_it)) return;
+  if (disputed_.contains(heap.id()) && std::ranges::none_of(heap.published->servers, holds_it))
+    return;
   heap.absences.erase(server.id());
   actions_.send(server.link, protocol::RecordUpdate{*heap.published});
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstddef>
 #include <cstdint>
 
 #include "base/clock.hpp"
@@ -27,6 +28,8 @@ struct Policy {
   bool rebalance = true;
   /// A server that is busier than this may have reads moved away.
   std::uint32_t hot_percent = protocol::kHotPercent;
+  /// Of all published heaps. One version may have half, so that its readers can all open the next.
+  std::size_t most_readers = 65536;
 };
 
 }  // namespace farheap::coordinator

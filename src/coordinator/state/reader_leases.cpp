@@ -53,6 +53,13 @@ const ReaderLeases::ByToken& ReaderLeases::of(protocol::HeapId heap) const {
   return found != heaps_.end() ? found->second.leases : kNone;
 }
 
+bool ReaderLeases::has_place(protocol::HeapId heap, std::uint64_t token,
+                             std::size_t most_readers) const {
+  std::size_t in_all = 0;
+  for (const auto& [id, readers] : heaps_) in_all += readers.leases.size();
+  return of(heap).contains(token) || (in_all < most_readers && of(heap).size() < most_readers / 2);
+}
+
 bool ReaderLeases::knows_all(protocol::HeapId heap, Duration silence) const {
   const auto found = heaps_.find(heap);
   return (found != heaps_.end() && found->second.is_complete) ||

@@ -3,6 +3,7 @@
 // Only time in which this leader could have heard a renewal counts against a reader.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -31,6 +32,8 @@ class ReaderLeases {
   void forget(protocol::HeapId heap) { heaps_.erase(heap); }
 
   const ByToken& of(protocol::HeapId heap) const;
+  /// Whether the reader has a lease, or one more would be within `Policy::most_readers`.
+  bool has_place(protocol::HeapId heap, std::uint64_t token, std::size_t most_readers) const;
   /// Whether any reader that `of` lacks has been silent for so long.
   bool knows_all(protocol::HeapId heap, Duration silence) const;
 

@@ -236,7 +236,7 @@ std::shared_ptr<CoreHeap> open_to_read(const std::shared_ptr<runtime::Engine>& e
 }
 
 // The gate must be sealed. The session ends, whatever happens.
-std::uint64_t publish_sealed(OpenHeap& heap, std::string_view name) {
+std::uint64_t publish_sealed(OpenHeap& heap, protocol::Publication publication) {
   std::vector<protocol::ContainerId> temporaries;
   heap.for_each_space([&](runtime::Space& space) {
     if (space.is_flushed()) return;
@@ -244,7 +244,7 @@ std::uint64_t publish_sealed(OpenHeap& heap, std::string_view name) {
     temporaries.push_back(space.id());
   });
   const runtime::Pending<std::uint64_t> version;
-  heap.session().publish(std::move(temporaries), std::string(name), version.callback());
+  heap.session().publish(std::move(temporaries), std::move(publication), version.callback());
   return version.take();
 }
 
@@ -401,7 +401,7 @@ void Heap::close() {
   throw_stored_errors(*closed, runtime::failures_seen(), owners);
 }
 
-std::uint64_t Heap::publish(std::string_view name) {
+std::uint64_t Heap::publish(std::string_view name, const PublishOptions& options) {
   client::check_public_name(name);
   const std::shared_ptr<OpenHeap> heap = owned().shared_from_this();
   runtime::DroppedWrites::await({.heap = heap.get()});
@@ -417,7 +417,7 @@ std::uint64_t Heap::publish(std::string_view name) {
   heap->catalog().end_live_temporaries();
   const absl::Cleanup close = [this] { end(take(), CoreHeap::Ending::kKeep); };
   pause_point("publish.sealed");
-  return publish_sealed(*heap, name);
+  return publish_sealed(*heap, {std::string(name), options.read_width});
 }
 
 void Heap::destroy() {

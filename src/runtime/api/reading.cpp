@@ -2,6 +2,7 @@
 
 #include <exception>
 #include <mutex>
+#include <string>
 
 #include "base/random_id.hpp"
 #include "farheap/errors.hpp"
@@ -17,10 +18,18 @@ ObjectSpace Reading::lend_temporary() {
   } catch (const Fenced&) {
     destroy_scratch();  // This process was silent for too long.
   }
+  return scratch_.emplace(make_scratch()).temporary_space();
+}
+
+Heap Reading::make_scratch() const try {
   HeapOptions options = options_;
   options.metrics_listen.clear();
-  return scratch_.emplace(Heap::open(protocol::unfinished_name(random_id()), options))
-      .temporary_space();
+  if (!options.scratch_key_file.empty()) options.key_file = options.scratch_key_file;
+  return Heap::open(protocol::unfinished_name(random_id()), options);
+} catch (const AccessDenied& refusal) {
+  throw AccessDenied(std::string("a reader's temporaries need a tenant's key, in "
+                                 "HeapOptions::scratch_key_file: ") +
+                     refusal.what());
 }
 
 void Reading::end() noexcept {

@@ -20,7 +20,8 @@ class Reading final : public TemporaryLender {
                  .key_file = options.key_file,
                  .timeout = options.timeout,
                  .runtime = options.runtime,
-                 .metrics_listen = options.metrics_listen} {}
+                 .metrics_listen = options.metrics_listen,
+                 .scratch_key_file = options.scratch_key_file} {}
 
   const HeapOptions& options() const { return options_; }
   ObjectSpace lend_temporary() override;
@@ -28,6 +29,7 @@ class Reading final : public TemporaryLender {
   void end() noexcept override;
 
  private:
+  Heap make_scratch() const;
   void destroy_scratch() noexcept;
 
   const HeapOptions options_;

@@ -250,6 +250,7 @@ class CoreSpace final : public Space, public SavedContainer {
     std::uint64_t hash;
     bool counts_as_use;
     bool for_write;
+    bool skips_gate = false;  // For a write pin under which nothing can change.
   };
   /// A lookup's result is a pin, or one of `PinTable`'s refusals, or one of these two.
   static constexpr PinTable::Pin kGateShut = PinTable::kOwnWrite - 1;

@@ -138,7 +138,7 @@ void CoreSpace::evict(std::string_view key) {
   check_open();
   watch_.stop();
   PinTable& pins = Scheduler::pins();
-  const Lookup lookup{key, hash(key), false, true};
+  const Lookup lookup{key, hash(key), false, true, /*skips_gate=*/!keeps_books()};
   // Once what it found is saved, an object that is dirty again was written after the call began.
   for (bool saved_once = false;; saved_once = true) {
     const Pinned pinned = pin_resident(pins, lookup, true);

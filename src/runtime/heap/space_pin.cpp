@@ -50,7 +50,8 @@ std::string_view key_bytes(const std::uint64_t& number) {
   Entry* entry = store_.index.protect_if(
       lookup.hash, hazard.slot(), [&](const Entry& any) { return is_entry_of(any, lookup.key); });
   if (entry == nullptr) return {nullptr, kMissing};
-  if (lookup.for_write && !gate().try_enter_to_pin(pins)) return {entry, kGateShut};
+  if (lookup.for_write && !lookup.skips_gate && !gate().try_enter_to_pin(pins))
+    return {entry, kGateShut};
   if (is_stale(*entry) && !pins.is_writing(*entry)) [[unlikely]]
     return pin_stale(pins, lookup, *entry, insist);
   const PinTable::Pin pin = lookup.for_write ? pins.try_write(*entry, lookup.counts_as_use, insist)

@@ -71,6 +71,13 @@ class Space {
 
   /// Its heap's. A pin enters by itself, and any other change needs an `OpenChange`.
   HeapGate& gate() const { return heap_gate_; }
+  /// *Bookkeeping* is a write that the program has not asked for, and that changes no answer: a
+  /// mark of use, a place in a line, the saving before an eviction. A published heap never refuses
+  /// it, but leaves it undone, and the result is then a zero one.
+  template <class Write>
+  auto keep_books(Write write) const -> decltype(write()) {
+    return keeps_books() ? write() : decltype(write())();
+  }
 
   // Find.
 
@@ -241,6 +248,9 @@ class Space {
   enum class Life : std::uint8_t { kOpen, kFrozen, kEnding, kClosed };
 
   bool is_frozen_for_caller(std::string_view key) const;
+  bool keeps_books() const {
+    return heap_gate_.stage(HeapGate::Keeper::kReadOnly) != HeapGate::Stage::kSealed;
+  }
 
   // A hit reads these with no call.
   const std::uint64_t seed_;

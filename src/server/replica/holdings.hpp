@@ -13,6 +13,7 @@
 #include "server/disk/archive.hpp"
 #include "server/disk/data_dir.hpp"
 #include "server/replica/fill_board.hpp"
+#include "server/replica/reader_places.hpp"
 
 namespace farheap::server {
 
@@ -70,6 +71,7 @@ class Holdings {
   Store& store() { return store_; }
   Ledger& ledger() { return ledger_; }
   FillBoard& fills() { return fills_; }
+  ReaderPlaces& reader_places() { return reader_places_; }
   std::size_t worker_count() const { return counts_.size(); }
   WorkerCounts& counts(std::size_t worker) { return counts_[worker]; }
   std::uint64_t total(WorkerCounts::Count WorkerCounts::* count) const;
@@ -114,6 +116,7 @@ class Holdings {
   Store store_;
   Ledger ledger_;
   FillBoard fills_;
+  ReaderPlaces reader_places_{capacity_bytes_};
   std::vector<WorkerCounts> counts_;
   std::atomic<std::uint64_t> depositions_{0};
 

@@ -65,6 +65,7 @@ class Replica {
     bool told_fenced = false;
     protocol::Epoch handed_epoch = 0;         // Of the last record that it was given.
     std::optional<protocol::Hello> lifeline;  // The greeting that made it one.
+    std::shared_ptr<void> readers_place;
   };
 
   struct Call {
@@ -117,6 +118,7 @@ class Replica {
   template <class Request>
   bool pull_first(const Call& call, const Request& request);
   void resume_reads();
+  void mend_from_other_copies(const Call& call, const protocol::Mend& mend);
   void serve_reader(const Call& call, const protocol::DataRequest& request);
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);

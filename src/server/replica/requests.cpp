@@ -1,6 +1,7 @@
 // How a replica answers each request on a stream. protocol/data_messages.hpp gives the rules.
 #include <fmt/format.h>
 
+#include <deque>
 #include <type_traits>
 
 #include "protocol/loan.hpp"
@@ -19,6 +20,8 @@ constexpr std::uint32_t kMostShards = 65536;
 /// What a waiting agent call keeps for each key, besides the key.
 constexpr std::size_t kBytesPerNamedKey = 64;
 constexpr std::size_t kManyHeldReplies = 16384;
+constexpr std::string_view kNoPlaceForReader =
+    "it has as many readers as its capacity and its limit on open files allow";
 /// An owner reports a server that has not welcomed it after 250 ms.
 constexpr Duration kDeposedOwnerPatience = std::chrono::milliseconds(200);
 
@@ -225,7 +228,7 @@ void Replica::serve(const Call& call, const protocol::Hello& hello) {
     call.peer.is_server ? reply(call, answer) : refuse(call, DataStatus::kDenied);
   } else if (const DataStatus status = greet_owner(call.peer, hello); status != DataStatus::kOk) {
     if (status == DataStatus::kBehind) want_record(hello.heap);
-    refuse(call, status);
+    refuse(call, status, status == DataStatus::kNoSpace ? kNoPlaceForReader : "");
   } else if (!call.peer.owner.only_reads && call.peer.owner.heap->has_deposed_owner()) {
     held_greetings_.push_back({call.connection, call.id, now_ + kDeposedOwnerPatience});
   } else {
@@ -242,11 +245,19 @@ void Replica::welcome(const Call& call) {
 DataStatus Replica::greet_owner(Peer& peer, const protocol::Hello& hello) {
   std::shared_ptr<HeapCopy> heap = holdings_.find(hello.heap);
   if (!heap) return DataStatus::kBehind;
-  if (!peer.identity.may_act_for(heap->tenant())) return DataStatus::kDenied;
+  // With no token, only a published heap connects.
+  const bool only_reads = hello.owner_token == 0;
+  if (only_reads ? !peer.identity.may_read_published(heap->tenant())
+                 : !peer.identity.may_act_for(heap->tenant()))
+    return DataStatus::kDenied;
   const DataStatus status = heap->connect_owner(hello);
   if (status != DataStatus::kOk) return status;
+  if (only_reads) {
+    peer.readers_place = holdings_.reader_places().take(hello.heap, budget_.room_to_hold() < 0);
+    if (!peer.readers_place) return DataStatus::kNoSpace;
+  }
   heap->note_owner_activity();
-  peer.owner = {std::move(heap), hello.owner_epoch, /*only_reads=*/hello.owner_token == 0};
+  peer.owner = {std::move(heap), hello.owner_epoch, only_reads};
   return status;
 }
 
@@ -346,6 +357,7 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
 }
 
 void Replica::serve(const Call& call, const protocol::Mend& mend) {
+  if (call.peer.identity.only_reads) return mend_from_other_copies(call, mend);
   const Owner& owner = call.peer.owner;
   WriteRun run(lane_, budget_, outputs_);
   if (!run.add(*owner.heap, mend.shard, write_of(mend.object))) {
@@ -362,6 +374,22 @@ void Replica::serve(const Call& call, const protocol::Mend& mend) {
   upkeep_.offer(owner.heap, mend.shard);
   applied.status == DataStatus::kOk ? reply(call, protocol::Acknowledged{})
                                     : refuse(call, applied.status);
+}
+
+// The peer is believed in nothing: this server finds the damage, and fetches what replaces it.
+void Replica::mend_from_other_copies(const Call& call, const protocol::Mend& mend) {
+  const std::shared_ptr<HeapCopy>& heap = call.peer.owner.heap;
+  const protocol::ContainerId container = mend.object.container;
+  const std::uint64_t hash =
+      protocol::key_hash(protocol::container_seed(heap->id(), container), mend.object.key);
+  if (protocol::shard_of(hash, heap->shard_count()) != mend.shard)
+    return refuse(call, DataStatus::kBadRequest);
+  ShardCopy& shard = heap->shard(mend.shard);
+  if (std::deque<Damage> damage = shard.find_damage(container, hash); !damage.empty()) {
+    counts_.mend_requests.add(1);
+    filler_.mend(heap, mend.shard, shard.progress().generation, std::move(damage));
+  }
+  reply(call, protocol::Acknowledged{});
 }
 
 void Replica::serve(const Call& call, const protocol::Scan& scan) {

@@ -220,6 +220,8 @@ class ShardCopy {
   HashedObject restore_unsaved_key(Lane& lane, Table& table, const HashedObject& stray);
   /// Whether it holds that version corrupt.
   bool holds_corrupt(const Damage& damage);
+  /// What a complete copy has corrupt that may be the object with this hash.
+  std::deque<Damage> find_damage(protocol::ContainerId container, std::uint64_t hash);
   /// Replaces that version, if it is still held corrupt, with another copy's.
   Applied replace_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
                           const ContainerWrite& sound);

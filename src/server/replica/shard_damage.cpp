@@ -83,6 +83,19 @@ bool ShardCopy::holds_corrupt(const Damage& damage) {
   return find_corrupt(damage).has_value();
 }
 
+std::deque<Damage> ShardCopy::find_damage(protocol::ContainerId container, std::uint64_t hash) {
+  const std::lock_guard hold(lock_);
+  std::deque<Damage> damage;
+  if (readable() == nullptr) return damage;
+  const HashRange cell = range_.cell(range_.cell_of(hash));
+  for (const HashedObject& found : list_objects(container, cell)) {
+    if (found.stray || (found.hash == hash && !is_sound(hash, *found.object)))
+      damage.push_back(
+          {container, found.stray ? cell : HashRange{hash, hash}, found.object->version()});
+  }
+  return damage;
+}
+
 Applied ShardCopy::replace_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
                                    const ContainerWrite& sound) {
   const std::lock_guard hold(lock_);

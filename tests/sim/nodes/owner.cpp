@@ -149,7 +149,7 @@ void Owner::end_journal() {
 
 Ticket Owner::publish_as(const std::string& name) {
   Ticket ticket = begin();
-  core().publish({}, name, [=, this](const std::exception_ptr& error, std::uint64_t version) {
+  core().publish({}, {name}, [=, this](const std::exception_ptr& error, std::uint64_t version) {
     ticket->count = version;
     ticket->outcome = outcome_of(error);
     --pending_calls_;
