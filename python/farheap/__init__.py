@@ -13,7 +13,7 @@ from ._errors import (
     Unavailable, UsageError,
 )
 from ._frames import Frame, View
-from ._heap import Heap, Root, open, roots
+from ._heap import Heap, Root, open, open_published, roots
 from ._tables import Cache, Map
 
 __all__ = [
@@ -21,5 +21,5 @@ __all__ = [
     "Expr", "Fenced", "Forked", "Frame", "HandedOver", "Heap", "HeapInUse", "InvalidArgument",
     "Map", "NotFound", "OutcomeUnknown", "PartlyDone", "PoolFull", "Root", "SortKey",
     "TypeMismatch", "Unavailable", "UsageError", "View", "__version__", "col", "count_rows",
-    "descending", "if_else", "lit", "open", "roots", "row_number",
+    "descending", "if_else", "lit", "open", "open_published", "roots", "row_number",
 ]

@@ -28,6 +28,23 @@ def open(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "", cr
     """
     heap = _core.Heap(name, pool, os.fspath(key_file), create, budget_bytes, timeout,
                       flush_interval, wait_for_owner, ask_for_handover, take_over, metrics_listen)
+    return _opened(name, heap)
+
+
+def open_published(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "",
+                   scratch_key_file: str | os.PathLike[str] = "", budget_bytes: int = 0,
+                   timeout: float = 30, metrics_listen: str = "") -> "Heap":
+    """Opens the current version of a published name, which any number of processes may read.
+
+    A write raises `UsageError`. With a read-only key, queries that keep a result, such as `sort`,
+    need a tenant's key in `scratch_key_file`.
+    """
+    return _opened(name, _core.open_published(name, pool, os.fspath(key_file),
+                                              os.fspath(scratch_key_file), budget_bytes, timeout,
+                                              metrics_listen))
+
+
+def _opened(name: str, heap: _core.Heap) -> "Heap":
     if multiprocessing.parent_process() is not None:
         multiprocessing.util.Finalize(None, _close_in_worker, (name, heap.closer()), exitpriority=0)
     return Heap(name, heap)
@@ -111,6 +128,24 @@ class Heap:
             self._batches.apply_all()
         finally:
             self._heap.close()
+
+    def publish(self, name: str, *, read_width: int = 0) -> int:
+        """Closes the heap for ever as the next version of `name`, and returns that number.
+
+        `read_width` is over how many servers it is spread. The default is the current version's.
+        """
+        self._batches.apply_all()
+        return self._heap.publish(name, read_width)
+
+    def open_newer(self) -> "Heap | None":
+        """Opens the current version beside this one, within one budget. `None` if this is it."""
+        newer = self._heap.open_newer()
+        return None if newer is None else _opened(self.name, newer)
+
+    @property
+    def version(self) -> int:
+        """Counts from one. Zero unless the heap was opened as a published one."""
+        return self._heap.version()
 
     def destroy(self) -> None:
         """Closes the heap, and frees everything in it."""

@@ -1,4 +1,5 @@
 // The extension's entry point, its heaps and its errors.
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <utility>
@@ -49,6 +50,11 @@ void translate(std::exception_ptr thrown) {
   }
 }
 
+OpenHeap share(Heap opened) {
+  const auto close = [](Heap* heap) { short_call([&] { std::default_delete<Heap>()(heap); }); };
+  return {{std::make_unique<Heap>(std::move(opened)).release(), close}};
+}
+
 OpenHeap open_heap(std::string name, std::string pool, std::string key_file, bool create,
                    std::size_t budget_bytes, Seconds timeout, Seconds flush_interval,
                    std::optional<Seconds> wait_for_owner, bool ask_for_handover, bool take_over,
@@ -64,9 +70,39 @@ OpenHeap open_heap(std::string name, std::string pool, std::string key_file, boo
   if (wait_for_owner) options.wait_for_owner = milliseconds_of(*wait_for_owner);
   if (budget_bytes != 0) options.runtime = Runtime({.budget_bytes = budget_bytes});
   return long_call([name = std::move(name), options](const auto& /*stop*/) {
-    const auto close = [](Heap* heap) { short_call([&] { std::default_delete<Heap>()(heap); }); };
-    return OpenHeap{{std::make_unique<Heap>(Heap::open(name, options)).release(), close}};
+    return share(Heap::open(name, options));
   });
+}
+
+OpenHeap open_published(std::string name, std::string pool, std::string key_file,
+                        std::string scratch_key_file, std::size_t budget_bytes, Seconds timeout,
+                        std::string metrics_listen) {
+  HeapOptions options{.pool = std::move(pool),
+                      .key_file = std::move(key_file),
+                      .timeout = milliseconds_of(timeout),
+                      .metrics_listen = std::move(metrics_listen),
+                      .scratch_key_file = std::move(scratch_key_file)};
+  if (budget_bytes != 0) options.runtime = Runtime({.budget_bytes = budget_bytes});
+  return long_call([name = std::move(name), options](const auto& /*stop*/) {
+    return share(Heap::open_published(name, options));
+  });
+}
+
+std::optional<OpenHeap> open_newer(const OpenHeap& open) {
+  return long_call([open](const auto& /*stop*/) {
+    std::optional<Heap> newer = open.heap->open_newer();
+    return newer ? std::optional(share(std::move(*newer))) : std::nullopt;
+  });
+}
+
+std::uint64_t publish(const OpenHeap& open, std::string name, std::uint32_t read_width) {
+  return long_call([open, name = std::move(name), read_width](const auto& /*stop*/) {
+    return open.heap->publish(name, {.read_width = read_width});
+  });
+}
+
+std::uint64_t version_of(const OpenHeap& open) {
+  return short_call([&] { return open.heap->version(); });
 }
 
 /// A method of `Heap` as a long call.
@@ -128,10 +164,14 @@ PYBIND11_MODULE(_core, module) {
       .def("close", waiting(&Heap::close))
       .def("closer", &closer_of)
       .def("destroy", waiting(&Heap::destroy))
+      .def("publish", &publish)
+      .def("open_newer", &open_newer)
+      .def("version", &version_of)
       .def("root_names", waiting(&Heap::root_names))
       .def("remove_root", waiting<std::string>(&Heap::remove_root))
       .def("stats", &stats_of)
       .def("miss_ratio_at", &miss_ratio_at);
+  module.def("open_published", &open_published);
   module.def("roots_of", &roots_of);
   bind_expressions(module);
   bind_frames(module);
