@@ -48,6 +48,7 @@ farheap_bench_test(CatchUp catch-up --cap 32MiB --data 32MiB --cores 2 --servers
                    2e4 --disk --absence stop --away 200ms)
 farheap_bench_test(Repair repair --cap 32MiB --data 32MiB --servers 3)
 farheap_bench_test(Clone clone ${small} --servers 3 --rate 2e4 --transfers 2000 --before 100ms)
+farheap_bench_test(ReaderRate reader-rate ${small} --rounds 1 --length 200ms)
 farheap_bench_test(Readers readers --readers 6 --data 16MiB --budget 8MiB --phase 300ms)
 farheap_bench_test(Redeploy redeploy --cap 128MiB --data 24MiB --cores 2 --servers 2 --rate 2e4
                    --before 200ms --after 200ms)

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "farheap/hash_map.hpp"
 #include "farheap/heap.hpp"
@@ -13,6 +14,9 @@ namespace farheap::bench {
 class FarheapStore : public Store {
  public:
   using Table = HashMap<std::uint64_t, std::string>;
+
+  FarheapStore() = default;
+  explicit FarheapStore(Heap opened) : heap_(std::move(opened)) {}
 
   Heap& heap() { return heap_; }
   Table& table() { return table_; }
