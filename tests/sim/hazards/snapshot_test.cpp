@@ -371,5 +371,15 @@ TEST_F(Snapshot, WaitsForAPageOnlyWhileItKeepsArriving) {
   }
 }
 
+TEST_F(Snapshot, IsCountedAsItWasTakenThoughItsOwnerWritesAndAServerDies) {
+  start({});
+  take();
+  change_everything();
+  sim.cut_power(0);
+  reader->count_too();
+  expect_as_taken();
+  EXPECT_GT(reader->counts_compared(), 0U);
+}
+
 }  // namespace
 }  // namespace farheap::sim

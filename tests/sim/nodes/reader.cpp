@@ -3,6 +3,11 @@
 #include "sim/nodes/names.hpp"
 
 namespace farheap::sim {
+namespace {
+
+const protocol::TallyFilter kCounted{.prefixes = {"1", "2", "3"}};
+
+}  // namespace
 
 Reader::Reader(Network& network, std::string address, client::SnapshotOptions options, Model& model)
     : Process(network, std::move(address)),
@@ -58,9 +63,41 @@ void Reader::on_page(client::ScanRequest request, const client::ScanPage& page) 
   for (const auto& [key, value] : page.objects) {
     if (!found_.emplace(static_cast<Key>(std::stoul(std::string(key))), value).second)
       world().violate(fmt::format("a snapshot has key {} twice", key));
+    stretches_[request.shard].read.add(kCounted, key, value.size());
   }
+  stretches_[request.shard].answered_by.insert(last_heard_);
   request.from_hash = page.next_hash.value_or(0);
-  if (!page.next_hash) ++request.container;
+  if (page.next_hash) return read_page(request);
+  counts_ ? count_page(request, {}) : begin_next_container(request);
+}
+
+void Reader::count_page(client::ScanRequest request, protocol::Tally so_far) {
+  core().tally(request, kCounted,
+               [=, this](const std::exception_ptr& error, const client::TallyPage& page) mutable {
+                 // The model judges the errors that the next page meets.
+                 if (error) return begin_next_container(request);
+                 Stretch& stretch = stretches_[request.shard];
+                 stretch.answered_by.insert(last_heard_);
+                 so_far = {so_far.keys + page.tally.keys, so_far.bytes + page.tally.bytes};
+                 request.from_hash = page.next_hash.value_or(0);
+                 if (page.next_hash) return after(0s, [=, this] { count_page(request, so_far); });
+                 // Two copies of a snapshot can differ in unsaved writes.
+                 const bool is_comparable = stretch.answered_by.size() == 1;
+                 counts_compared_ += is_comparable ? 1 : 0;
+                 if (is_comparable &&
+                     (so_far.keys != stretch.read.keys || so_far.bytes != stretch.read.bytes)) {
+                   world().violate(fmt::format(
+                       "a snapshot counts {} keys in {} bytes, and lists {} in {}", so_far.keys,
+                       so_far.bytes, stretch.read.keys, stretch.read.bytes));
+                 }
+                 begin_next_container(request);
+               });
+}
+
+void Reader::begin_next_container(client::ScanRequest request) {
+  stretches_.erase(request.shard);
+  request.from_hash = 0;
+  ++request.container;
   read_page(request);
 }
 
@@ -91,6 +128,7 @@ client::SnapshotCore& Reader::core() {
 }
 
 void Reader::on_frame(Socket socket, std::string_view frame) {
+  last_heard_ = socket;
   core().on_frame(links_.at(socket), frame);
 }
 

@@ -2,6 +2,8 @@
 // model what it finds.
 #pragma once
 
+#include <set>
+
 #include "client/snapshot/snapshot_core.hpp"
 #include "sim/model.hpp"
 #include "sim/nodes/session_node.hpp"
@@ -15,6 +17,10 @@ class Reader final : public Process, private client::SessionIo {
   Outcome taken() const { return taken_; }
   /// Starts once the snapshot is taken, and rests for up to so long before each page.
   void read_all(Duration longest_rest = {});
+  /// From now on it has each container counted once it has read it, as `farheap heap roots` does.
+  void count_too() { counts_ = true; }
+  /// How many of those counts could be compared with what it had read.
+  std::size_t counts_compared() const { return counts_compared_; }
   Outcome outcome() const { return outcome_; }
   const std::string& message() const { return message_; }
   const std::map<Key, std::string>& found() const { return found_; }
@@ -37,6 +43,8 @@ class Reader final : public Process, private client::SessionIo {
   void read_page(const client::ScanRequest& request);
   std::vector<Key> unread_keys(const client::ScanRequest& request) const;
   void on_page(client::ScanRequest request, const client::ScanPage& page);
+  void count_page(client::ScanRequest request, protocol::Tally so_far);
+  void begin_next_container(client::ScanRequest request);
   void finish(const std::exception_ptr& error);
 
   Model& model_;
@@ -55,6 +63,16 @@ class Reader final : public Process, private client::SessionIo {
   std::optional<Duration> longest_rest_;
   std::size_t shards_read_ = 0;
   std::map<Key, std::string> found_;
+
+  /// Of the container that is being read in one shard.
+  struct Stretch {
+    protocol::Tally read;
+    std::set<Socket> answered_by;
+  };
+  std::map<protocol::ShardIndex, Stretch> stretches_;
+  Socket last_heard_{};
+  bool counts_ = false;
+  std::size_t counts_compared_ = 0;
 };
 
 }  // namespace farheap::sim

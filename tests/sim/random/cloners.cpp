@@ -38,6 +38,7 @@ void Cloners::step() {
   if (!readers_.empty() && world_.one_in(12)) readers_.erase(readers_.begin());
   if (readers_.size() == 3) return;
   Reader& reader = *readers_.emplace_back(simulation_.start_reader());
+  if (readers_.size() == 2) reader.count_too();
   reader.read_all(world_.pick<Duration>({0ms, 20ms, 300ms}));
   if (world_.one_in(3))
     reader.after(world_.up_to(world_.pick<Duration>({1ms, 20ms, 200ms})), [&] { disturb(reader); });
