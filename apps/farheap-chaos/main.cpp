@@ -11,6 +11,7 @@
 #include "faults/scenarios.hpp"
 #include "history/history.hpp"
 #include "run.hpp"
+#include "workload/published.hpp"
 
 namespace farheap::chaos {
 namespace {
@@ -99,6 +100,9 @@ int run_command(int argc, char** argv) {
   app.add_option("--servers", options.servers)->check(CLI::Range(3, 64));
   app.add_option("--scenario", options.scenario, "Play only this one")
       ->check(CLI::IsMember(scenario_names()));
+  app.add_option("--readers", options.readers,
+                 "Processes that read a table, which another keeps publishing")
+      ->check(CLI::Range(0, 64));
   add_size(app, "--capacity", options.capacity_bytes,
            "Of each server, such as 32MiB, to run in a full pool");
   add_size(app, "--server-memory", options.server_memory_bytes,
@@ -133,6 +137,15 @@ int run_command(int argc, char** argv) {
   owner->add_option("--ask-for-handover", client.ask_for_handover);
   owner->add_option("--audit-only", client.audit_only);
 
+  std::string name;
+  CLI::App* publisher = app.add_subcommand("publisher", "Publish a table for ever")->group("");
+  CLI::App* reader = app.add_subcommand("reader", "Read that table for ever")->group("");
+  for (CLI::App* command : {publisher, reader}) {
+    command->add_option("--folder", client.folder)->required();
+    command->add_option("--name", name)->required();
+    command->add_option("--seed", client.seed);
+  }
+
   app.require_subcommand(0, 1);
   CLI11_PARSE(app, argc, argv);
   if (*check) return conclude(client.folder, {});
@@ -140,6 +153,8 @@ int run_command(int argc, char** argv) {
     show(file, position);
   } else if (*owner) {
     run_client(client);
+  } else if (*publisher || *reader) {
+    (*reader ? run_reader : run_publisher)(client.folder, name, client.seed);
   } else {
     return run_and_check(options, *work ? run_workload : run_with_faults);
   }

@@ -9,6 +9,7 @@
 #include "cluster/memory_groups.hpp"
 #include "farheap/errors.hpp"
 #include "faults/inspection.hpp"
+#include "faults/readership.hpp"
 #include "faults/scenarios.hpp"
 #include "server/disk/data_dir.hpp"
 #include "server/store/memory_plan.hpp"
@@ -39,10 +40,10 @@ bool settle(const Clients& clients) {
       clients, [](const auto& client) { return client->settle(Clock::now() + kRecoveryLimit); });
 }
 
-bool recover(Stage& stage, const Clients& clients, Report& report) {
+bool recover(Stage& stage, const Clients& clients, Readership& readership, Report& report) {
   stage.heal();
   const std::jthread on_call = stage.attend_to_doubts();
-  const bool settled = settle(clients);
+  const bool settled = settle(clients) && readership.settle();
   const std::vector<std::string> crashes = stage.crashes();
   for (const std::string& crash : crashes) report.add(Violation::kCrash, crash);
   if (!settled || !crashes.empty()) return false;
@@ -155,21 +156,25 @@ void run_with_faults(const RunOptions& options, Report& report) {
   keep_logs(pool, folder);
   Stage stage(pool, network);
   Clients clients = start_clients(options, pool.client_environment(), report);
+  Readership readership(pool, folder, options.readers, options.client.seed, report);
   Chronicle chronicle(/*sees_every_fault=*/true);
 
-  bool recovered = recover(stage, clients, report);
+  bool recovered = recover(stage, clients, readership, report);
   const Instant end = Clock::now() + options.seconds * 1s;
   for (std::uint64_t episode = 0; recovered && Clock::now() < end; ++episode) {
     Dice dice = dice_for(options, episode);
     linger(dice, 200, 1500);
+    Dice readers_dice(~options.client.seed, episode);
+    readership.fault(readers_dice);
     report_errors(report, [&] {
       play_scenario(options.scenario, options.all_scenarios,
                     {stage, clients, chronicle, dice, report});
     });
-    recovered = recover(stage, clients, report);
+    recovered = recover(stage, clients, readership, report);
     chronicle.close(folder);
   }
   if (!recovered) return;
+  report_errors(report, [&] { readership.finish(); });
   if (options.lose_two) {
     Dice dice = dice_for(options, 0);
     lose_two_servers({stage, clients, chronicle, dice, report});

@@ -14,6 +14,8 @@ struct RunOptions {
   ClientOptions client{.heap = "heap"};
   unsigned seconds = 60;
   std::size_t clients = 2;
+  /// Of a table that another process publishes again and again.
+  std::size_t readers = 0;
   std::size_t servers = 4;
   /// Of each server. Zero: ample, so that `PoolFull` is a violation.
   std::uint64_t capacity_bytes = 0;

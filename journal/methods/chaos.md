@@ -18,6 +18,7 @@ needs no root. A seed repeats the choice of faults, but not their timing against
 | `--seed` | 1 | Chooses the calls and the faults. |
 | `--seconds` | 60 | How long to keep starting faults. |
 | `--clients` | 2 | Heaps, each with one owner at a time. |
+| `--readers` | 0 | Processes with a read-only key that read a table, which another publishes every second or two at a random width. Any of them may be killed or paused. Each checks every answer against its version, and `readers.record` shows whether one opened a superseded version. |
 | `--servers` | 4 | Beside 2 coordinators and 3 etcd members. |
 | `--capacity` | 192 MiB a client | Of each server. With `32MiB` the pool stays full. Setting it makes `PoolFull` an expected error. |
 | `--server-memory` | its bound | Each server's memory limit. The default is exactly the [bound](../../docs/internals/server.md#memory) for its capacity. |

@@ -13,6 +13,7 @@ farheap_chaos_test(Handovers --seed 3 --seconds 1 --rate 2000 --clients 1 --only
                    handovers)
 farheap_chaos_test(SilentOwner ${brief} --scenario silent-owner)
 farheap_chaos_test(Clone ${brief} --scenario clone)
+farheap_chaos_test(Readers --seed 4 --seconds 12 --rate 1000 --clients 1 --only map --readers 3)
 farheap_chaos_test(Exit ${brief} --scenario exit)
 farheap_chaos_test(Backup ${brief} --scenario backup)
 farheap_chaos_test(NarrowPath ${brief} --scenario narrow-path)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <istream>
 #include <span>
 #include <string_view>
 
@@ -43,5 +44,8 @@ void check_history(std::string_view heap, std::span<const Event> events,
 
 /// The same, for every history in the folder. Throws `InvalidArgument` if it has none.
 void check_folder(const std::filesystem::path& folder, Report& report);
+
+/// Each version has one build, and no reader opens one that was already superseded.
+void check_readers(std::istream& record, Report& report);
 
 }  // namespace farheap::chaos

@@ -1,3 +1,4 @@
+#include <fstream>
 #include <future>
 #include <system_error>
 #include <vector>
@@ -5,6 +6,7 @@
 #include "check/check.hpp"
 #include "farheap/errors.hpp"
 #include "history/history.hpp"
+#include "workload/published.hpp"
 
 namespace farheap::chaos {
 
@@ -43,6 +45,7 @@ void check_folder(const std::filesystem::path& folder, Report& report) {
     check_history(heap, history.events(), episodes, report);
     found = true;
   }
+  if (std::ifstream record(readers_record_in(folder)); record) check_readers(record, report);
   if (!found) throw InvalidArgument("there is no history in " + folder.string());
 }
 

@@ -85,6 +85,8 @@ std::string Report::json() const {
                                       {"fenced_calls", fenced_calls},
                                       {"forks", forks},
                                       {"handovers", handovers},
+                                      {"published_versions", published_versions},
+                                      {"published_reads", published_reads},
                                       {"server_limit_mib", server_limit_bytes / kMiB},
                                       {"server_peak_mib", server_peak_bytes / kMiB},
                                       {"violations_by_kind", by_name(counts)},

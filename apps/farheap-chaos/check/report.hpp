@@ -71,6 +71,9 @@ struct Report {
   /// Times that an owner forked its round of children.
   std::uint64_t forks = 0;
   std::uint64_t handovers = 0;
+  std::uint64_t published_versions = 0;
+  /// Answers that their readers found right.
+  std::uint64_t published_reads = 0;
   /// Zero if the servers ran under no limit.
   std::uint64_t server_limit_bytes = 0;
   std::uint64_t server_peak_bytes = 0;
