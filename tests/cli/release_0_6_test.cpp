@@ -86,5 +86,16 @@ TEST_F(Release06, ItsStoppedPoolOpensWholeWithNoOperator) {
   expect_whole();
 }
 
+TEST_F(Release06, ItsHeapsArePublishedAndReadWhole) {
+  ASSERT_NO_FATAL_FAILURE(restart_as_the_stored_pool());
+  for (const std::string name : {"closed", "crashed"}) {
+    Heap heap = open_small_heap(name);
+    if (name == "crashed") fixture::describe(heap);  // Its roots are repaired as they open.
+    heap.publish(name);
+    heap = Heap::open_published(name);
+    EXPECT_EQ(fixture::describe(heap), contents_of(stored("whole.txt"))) << name;
+  }
+}
+
 }  // namespace
 }  // namespace farheap::testing

@@ -7,7 +7,9 @@
 #include <fstream>
 #include <numeric>
 #include <sstream>
+#include <thread>
 
+#include "base/pause_point.hpp"
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
 #include "support/small_heap.hpp"
@@ -397,6 +399,31 @@ TEST_F(Published, ACloneInMidChangeIsRefusedUntilItsRootsHaveBeenOpened) {
   live = Heap::open("live");  // They are related, and yet open together.
   Heap heap = Heap::open_published("all");
   Containers(heap).expect_full();
+}
+
+TEST_F(Published, ACloneInMidSortIsRefusedUntilTheSortHasBeenUndone) {
+  std::vector<int> unsorted(20'000);
+  std::iota(unsorted.begin(), unsorted.end(), 0);
+  Heap live = Heap::open("live");
+  auto numbers = live.root<Vector<int>>("numbers");
+  for (const int number : unsorted) numbers.push_back(number);
+  live.flush();
+  {
+    PauseGate ending("undo.erasing");
+    const std::jthread sorter([&] { numbers.sort(std::greater()); });
+    ending.wait_until_reached();
+    Heap::clone("live", "draft");
+    ending.release();
+  }
+  live.close();
+
+  Heap draft = Heap::open("draft");
+  EXPECT_THAT([&] { draft.publish("numbers"); },
+              ThrowsMessage<UsageError>(HasSubstr("open that root")));
+  EXPECT_EQ(draft.root<Vector<int>>("numbers").size(), unsorted.size());
+  draft.publish("numbers");
+  Heap heap = Heap::open_published("numbers");
+  EXPECT_TRUE(std::ranges::equal(heap.root<Vector<int>>("numbers"), unsorted));
 }
 
 TEST_F(Published, AReaderFinishesTheCountOfACacheForItself) {

@@ -186,6 +186,8 @@ void run_reader(const std::filesystem::path& folder, const std::string& name, st
   record.repeat([&] {
     if (!open || Clock::now() >= look_at) {
       record.note("asks");
+      // If this fails, it reads on in the version that it has.
+      look_at = Clock::now() + options.timeout + 1s;
       std::optional<Heap> newer =
           open ? open->heap().open_newer() : Heap::open_published(kPublishedTable, options);
       if (newer && open) open->read_some(dice);  // With both open.

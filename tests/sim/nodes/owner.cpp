@@ -147,13 +147,14 @@ void Owner::end_journal() {
   core().end_cover();
 }
 
-Ticket Owner::publish_as(const std::string& name) {
+Ticket Owner::publish_as(const std::string& name, std::uint32_t read_width) {
   Ticket ticket = begin();
-  core().publish({}, {name}, [=, this](const std::exception_ptr& error, std::uint64_t version) {
-    ticket->count = version;
-    ticket->outcome = outcome_of(error);
-    --pending_calls_;
-  });
+  core().publish({}, {name, read_width},
+                 [=, this](const std::exception_ptr& error, std::uint64_t version) {
+                   ticket->count = version;
+                   ticket->outcome = outcome_of(error);
+                   --pending_calls_;
+                 });
   return ticket;
 }
 

@@ -56,7 +56,7 @@ class Owner final : public SessionNode {
   void end_journal();
   Ticket close(bool destroy);
   /// The count is the version. A refusal is `kOther`.
-  Ticket publish_as(const std::string& name);
+  Ticket publish_as(const std::string& name, std::uint32_t read_width = 0);
 
   protocol::ShardIndex shard_of(Key key) const;
   std::uint64_t credit_waits() const { return credit_waits_; }

@@ -81,7 +81,7 @@ void Workload::make_call(Owner& owner) {
   if (owner.pending_calls() >= kMaxPendingCalls) return;
   if (publishes_ && world_.one_in(kCallsPerPublication) &&
       std::ranges::none_of(simulation_.owners, &Owner::may_create)) {
-    owner.publish_as("table");
+    owner.publish_as("table", world_.pick<std::uint32_t>({0, 3, 100}));
     return;
   }
   if (!owner.only_reads() && world_.below(100) < write_percent_) {
