@@ -1,4 +1,5 @@
 // A server's way to give an owner the record that it has missed, so that saving needs no leader.
+// A published heap's readers get every record in the same way.
 //
 // Before it says "stale" or "not served", a server sends a `kStale` refusal that answers no
 // request, with the encoded record as its reason.

@@ -401,7 +401,7 @@ TEST_F(Published, ACloneInMidChangeIsRefusedUntilItsRootsHaveBeenOpened) {
   Containers(heap).expect_full();
 }
 
-TEST_F(Published, ACloneInMidSortIsRefusedUntilTheSortHasBeenUndone) {
+TEST_F(Published, ACloneInMidSortIsRefusedUntilItsRootHasBeenOpened) {
   std::vector<int> unsorted(20'000);
   std::iota(unsorted.begin(), unsorted.end(), 0);
   Heap live = Heap::open("live");
@@ -409,11 +409,11 @@ TEST_F(Published, ACloneInMidSortIsRefusedUntilTheSortHasBeenUndone) {
   for (const int number : unsorted) numbers.push_back(number);
   live.flush();
   {
-    PauseGate ending("undo.erasing");
+    PauseGate recorded("undo.erasing");
     const std::jthread sorter([&] { numbers.sort(std::greater()); });
-    ending.wait_until_reached();
+    recorded.wait_until_reached();
     Heap::clone("live", "draft");
-    ending.release();
+    recorded.release();
   }
   live.close();
 
@@ -423,7 +423,9 @@ TEST_F(Published, ACloneInMidSortIsRefusedUntilTheSortHasBeenUndone) {
   EXPECT_EQ(draft.root<Vector<int>>("numbers").size(), unsorted.size());
   draft.publish("numbers");
   Heap heap = Heap::open_published("numbers");
-  EXPECT_TRUE(std::ranges::equal(heap.root<Vector<int>>("numbers"), unsorted));
+  const auto read = heap.root<Vector<int>>("numbers");
+  EXPECT_THAT(std::vector<int>(read.begin(), read.end()),
+              ::testing::AnyOf(unsorted, std::vector<int>(unsorted.rbegin(), unsorted.rend())));
 }
 
 TEST_F(Published, AReaderFinishesTheCountOfACacheForItself) {

@@ -37,7 +37,7 @@ class PublishedTest(unittest.TestCase):
             rates = heap.map("rates", int, int)
             self.assertEqual(dict(rates), {key: key * 3 for key in range(1000)})
             self.assertEqual(heap.cache("names", int, str, capacity_bytes=1 << 20)[1], "one")
-            self.assertEqual(len(heap.frame("trips").filter(col("zone") == 2)), 2)
+            self.assertEqual(pa.table(heap.frame("trips").filter(col("zone") == 2)).num_rows, 2)
             self.assertEqual(fares(heap), [120, 10, 6])
             self.assertRaises(farheap.UsageError, rates.__setitem__, 1, 1)
             self.assertRaises(farheap.UsageError, rates.update, {1: 1})

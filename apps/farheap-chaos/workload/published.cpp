@@ -64,7 +64,8 @@ class ReadersRecord {
     while (true) {
       try {
         step();
-      } catch (const Unavailable&) {  // NOLINT(bugprone-empty-catch)
+      } catch (const Unavailable& error) {
+        note(fmt::format("waited {}", error.what()));
       } catch (const WrongAnswer& error) {
         return violate(Violation::kTornValue, error);
       } catch (const DataLost& error) {

@@ -8,6 +8,7 @@
 //   NAME asks                       before it opens the current version
 //   NAME opened VERSION BUILD       the answer, even if that is the version that it had
 //   NAME read COUNT                 so many more answers were right
+//   NAME waited TEXT                a call has thrown `Unavailable`
 //   NAME violated KIND TEXT         KIND is the number of a `Violation`
 #pragma once
 

@@ -196,7 +196,9 @@ void Replica::hand_over_record(const Call& call, protocol::DataStatus status) {
   if (!owner.heap || (status != DataStatus::kStale && status != DataStatus::kNotServed)) return;
   const auto record = owner.heap->record();
   if (std::exchange(call.peer.handed_epoch, record->epoch) == record->epoch) return;
-  if (record->owner_epoch != owner.epoch || !may_be_handed_over(*record)) return;
+  // A reader writes nothing, so it does not matter which records it has seen.
+  if (record->owner_epoch != owner.epoch || !(owner.only_reads || may_be_handed_over(*record)))
+    return;
   send(call.connection, encode_refusal(0, DataStatus::kStale, protocol::encode(*record)));
 }
 

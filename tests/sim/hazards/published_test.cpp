@@ -154,6 +154,21 @@ TEST_F(PublishedHeap, IsReadWhileEveryShardMovesAway) {
   read_all();
 }
 
+TEST_F(PublishedHeap, IsReadThroughMovesAndADeathByAReaderThatReachesNoLeader) {
+  start({.servers = 2});
+  publish();
+  open_to_read();
+  cut_off_from(coordinator_address(0));
+  sim.add_server(Shape{}.capacity_bytes);
+  sim.add_server(Shape{}.capacity_bytes);
+  world.run_for(1s);
+  sim.drain(0, true);
+  world.run_for(5s);
+  ASSERT_TRUE(sim.record().address_of(sim.servers[0]->id()) == nullptr);
+  sim.kill(1);
+  read_all();
+}
+
 TEST_F(PublishedHeap, ACorruptCopyIsPassedOver) {
   start({});
   publish();
