@@ -3,11 +3,13 @@
 
 #include <array>
 #include <span>
+#include <vector>
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/hash_map.hpp"
 #include "farheap/pipeline.hpp"
+#include "farheap/task.hpp"
 #include "support/small_heap.hpp"
 
 namespace farheap::testing {
@@ -98,6 +100,18 @@ TEST_F(EstimateTest, HoldsForReadsAndWritesInBatches) {
         i % 2 == 0 ? void(values.find(keys[i])) : void(values.find_for_write(keys[i]));
       });
     }
+  });
+}
+
+TEST_F(EstimateTest, HoldsForMissesThatComeOneAtATime) {
+  expect_true_estimate([](const Values& values, KeySpan keys) {
+    TaskGroup tasks;
+    for (; !keys.empty(); keys = keys.subspan(kKeys / 25)) {
+      tasks.spawn([&values, own = keys.first(kKeys / 25)] {
+        for (const std::uint64_t key : own) values.find(key);
+      });
+    }
+    tasks.wait();
   });
 }
 
