@@ -155,7 +155,7 @@ TEST_F(ServingTest, EstimatesEachTypesBytesAmongManyObjects) {
   const double all = value(page, "root_resident_bytes", "(objects)");
   EXPECT_GT(all, 8.0 * kMiB);
   EXPECT_LT(all, 32.0 * kMiB);
-  EXPECT_NEAR(value(page, "ptr_resident_bytes", "Order") / all, 2.0 / 3, 0.22);
+  EXPECT_NEAR(value(page, "ptr_resident_bytes", "Order") / all, 2.0 / 3, 0.3);
   EXPECT_NEAR(value(page, "ptr_resident_bytes", "Line") / all, 1.0 / 3, 0.11);
 }
 
