@@ -1,29 +1,80 @@
-# What would another budget do?
+# Seeing why it is slow
 
-**This is not in the product.** f8d285ab has it, as `Heap::insight()`, and the next commit takes it out. Its tests had passed once, without the sanitizers, and every hit gained a load and a branch.
-A reader also doubted two things: accesses are dropped while the lock is busy, which may bias the curve with many threads, and a sampled key that is read only with `Access::kOnce` tries that lock every time.
+A trial as a new user found that a program exported no metrics, that all types of `Ptr` were one line with 61% of the misses, that prefetches counted as misses, and that latency was only a mean. To learn what more RAM would buy, one had to run again at each size.
 
-A service's owner could learn how much RAM it needs only by running it again. The target was a curve within two points of a real run at half and twice the budget, for under 1% of the main job.
+The targets were an estimate within two points of a real run at twice the budget, and a cost to the main job of under 1%.
+
+A first version, `Heap::insight()`, is in f8d285ab, and the next commit took it out, since its cost had not been measured and its tests had passed only once. "Serve a program's metrics, trace requests and estimate other budgets" keeps its models. It drops the second struct beside `HeapStats`, a writer of Prometheus's format, and a histogram for the whole heap.
+
+## What would another budget do?
 
 | Option | Outcome |
 |---|---|
 | Reuse distances of sampled keys | Not built: they give LRU's curve, and eviction is not LRU. |
 | The real admission rules in each model | Not built: each would need a gauge of 32 KiB. |
+| Models that see only misses and evictions | Not built: hits would cost nothing, but nothing would be known of half the budget. |
 | Sampled misses over sampled accesses | Not built: under Zipf, one popular key in the sample swamps the divisor. |
-| Five small S3-FIFOs on sampled keys, with the level set by the real misses | Chosen |
+| Four small S3-FIFOs on sampled keys, with the level set by the real misses | Chosen. They take 28 to 448 KiB of the budget. |
 
-A key that is popular in every model changes none, so it takes no lock. Other accesses only try the lock. The sample uses the bits of the hash that an index slot keeps, so a batch need not hash again.
-Resident bytes come from a walk of the index under a hazard pointer, since `residency()` freezes partitions, and a counter would cost every arrival.
+A hit tests its hash against a mask. The sample uses the bits that an index slot keeps, so a batch need not hash again. A key that is popular in every model changes none, so it takes no lock, and its readers still write nothing.
 
-`farheap-bench miss-ratio --budget 32MiB`, 64 and 128, one run of each. Estimates are from the run with 64 MiB, in percent.
+A reader had doubted two things. A sampled key that is read only with `Access::kOnce` tried the lock every time, and now does not. Accesses are dropped while the lock is busy, which might bias the curve with many threads. But all models lose the same ones, and the main job's seven threads show no such bias.
 
-| Workload | Estimate at half | Real | Estimate at twice | Real |
+**The main job,** flat out after `--turnovers 8`. The budget was 400 to 408 MiB, and the run beside it had 815 MiB. In percent:
+
+| Real | Estimate at twice | Real at twice |
+|---|---|---|
+| 18.6 to 18.7 | 14.8 to 15.0, in three spans of 10 s | 14.6 to 14.7, in two of 4 s |
+
+**A real trace:** `farheap-bench miss-ratio --trace orm-busy.trace.xz --budget SIZE`, three runs of each. It is by headissue GmbH, Jens Wilke (CC BY 4.0), through ben-manes/caffeine. Each run samples other keys.
+
+| Budget, MiB | Real | Estimated from half of it | From a quarter | From twice |
 |---|---|---|---|---|
-| main | 25.1 | 24.6 | 16.4 | 16.6 |
-| flat | 53.9 | 53.7 | 38.5 | 38.5 |
-| shifting | 34.9 | 35.3 | 30.2 | 29.9 |
-| recent | 28.9 | 29.2 | 19.8 | 19.6 |
-| scans | 43.1 | 42.6 | 34.6 | 34.2 |
-| drifting | 29.7 | 30.7 | 19.8 | 19.5 |
+| 16 | 15.7 | | | 16.0 to 16.5 |
+| 32 | 11.5 to 11.6 | 10.9 to 11.7 | | 11.2 to 12.1 |
+| 64 | 7.2 to 7.3 | 7.2 to 7.6 | 6.4 to 7.8 | 7.6 to 7.9 |
+| 128 | 3.7 to 3.8 | 3.9 to 4.1 | 3.7 to 4.1 | 4.2 to 4.3 |
+| 256 | 1.0 to 1.1 | 0.9 to 1.1 | 1.1 to 1.2 | |
 
-The other two runs' estimates for 64 MiB were within 0.7 points. No constant was tuned on these workloads. The cost to the main job has not been measured to within 1%.
+The worst estimate for twice the budget was 0.7 points off. The first version's were within 0.3 on the six generated workloads, with 64 MiB. No constant was tuned on any of these.
+
+The sample's size is the limit. On even traffic with values of 1,000 bytes and 32 MiB, it has 1,500 keys, and nine estimates of a ratio of 43% were up to 2.1 points off.
+
+## What it costs
+
+Two binaries in turn differ by more than 1% from noise alone, so a switch turned the sampling and the histograms off in every other 5.3 ms of one run. Over 1,839 pairs at 19 M accesses a second, **off was 0.5% faster,** with a standard error of 0.15. The test of the mask stays in both, and is about three instructions of an access's 370 ns of CPU. The two parts were not timed apart.
+
+| Other costs | |
+|---|---|
+| Reading a cached object through a `Ptr` | 18 ns, and 39 with `metrics_listen` |
+| Making and ending a `Trace` | 37 ns |
+| A scrape, with a million objects resident | 15 to 20 ms of the HTTP thread, with no lock that an access takes |
+
+## Counting by root and by type
+
+Each container's histogram lies in its threads' own lanes of counters, so a miss takes no locked instruction. A lane grew from 128 to 256 bytes. Lanes still take at most a 64th of the budget, so half as many containers get them.
+
+A fetch is marked as a prefetch when it starts, and counted when it is answered. `misses` still includes prefetches, since programs for 0.6 read it. Hits are a difference of two counters, which can fall for a moment, and Prometheus takes a fall for a restart. So a scrape holds a counter at its last value unless it has halved.
+
+Resident bytes come from a walk of the index's first partitions under a hazard pointer. `residency()` freezes partitions, and a counter would cost every arrival and every eviction.
+
+| Where an object's type could be kept | Outcome |
+|---|---|
+| In its entry | Not built: the header has three free bits, and eight more bytes would round up to sixteen. |
+| Guessed from its size | Not built: types share sizes, and strings have none. |
+| A table of the latest accesses | Not built: it would overstate the types that are busy. |
+| A table of one resident object in 2^n | Chosen: 80 KiB, and only with `metrics_listen`, since it doubles the cost of a hit. |
+
+With 100,000 objects of 1,000 bytes among 400,000 of 104, in 32 MiB, 14 runs put the large ones at 60 to 80% of the bytes, and 13 put the small at 32 to 35%. Two thirds and one third were made.
+
+## The HTTP server
+
+It is prometheus-cpp's, as in the nodes. That has a price inside another's program:
+
+- Every program links it, and the library under it, civetweb, ignores `SIGPIPE` once it starts.
+- Its threads would keep a process alive after `pthread_exit`, so the watcher for the last thread counts them by name.
+- Stopping it would make a close wait for its threads. So a port lasts as long as the process, and a child of `fork()` holds it until it execs or ends.
+
+## Traces
+
+A trace belongs to a thread or a task, which holds it weakly, so that a coroutine may end it anywhere. It counts where fetches leave, and hits never look at it. A pipeline's fetch leaves from the key's keeper, in a packet with other requests' keys. Following it would take a pointer in every visit, on the main job's path, so traces leave pipelines out.

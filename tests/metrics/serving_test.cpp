@@ -175,6 +175,18 @@ TEST_F(ServingTest, ShowsTheBusiestRootsAndSumsTheLaterTypesHoweverManyThereAre)
   EXPECT_EQ(value(page, "ptr_hits_total", "(others)"), 3);
 }
 
+TEST_F(ServingTest, AScrapeLeavesOutQuietRootsToFitASmallBudget) {
+  Heap heap = Heap::open("test", options(kSmallBudgetBytes));
+  std::vector<Counts> roots;
+  roots.reserve(100);
+  for (int i = 0; i < 100; ++i) roots.push_back(heap.root<Counts>(fmt::format("{:x>200}", i)));
+  for (int i = 0; i < 1000; ++i) roots[70].put(1, 1);
+  heap.flush();
+  const std::string page = scrape();
+  EXPECT_GE(value(page, "root_hits_total", "x70"), 1000);
+  EXPECT_LT(3 * page.size(), kSmallBudgetBytes / 8);
+}
+
 TEST_F(ServingTest, HeapsAndVersionsShareAPortAndLeaveItWhenTheyClose) {
   const auto heaps = [&](std::string_view name) {
     return values(scrape(), "program_budget_bytes", name).size();

@@ -26,6 +26,8 @@ constexpr std::size_t kLinesOfRow = 25;
 constexpr std::size_t kBytesOfLine = 100;
 constexpr std::size_t kCopiesOfLine = 3;
 constexpr std::size_t kBytesOfScrape = 256 * kKiB;
+// Past this share of the budget, the quieter roots are left out.
+constexpr std::size_t kBudgetBytesPerScrapeByte = 8;
 
 double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
@@ -126,6 +128,7 @@ void HeapSeries::add_to(std::vector<prometheus::MetricFamily>& families) {
   std::size_t bytes = kBytesOfScrape;
   const auto add_row = [&](std::string_view subject, const char* label, const Usage& of,
                            auto add_more) {
+    if (bytes * kBudgetBytesPerScrapeByte > usage.stats.budget_bytes) return;
     Labels labels{{"heap", label_of(open->name())}, {"id", fmt::format("{:016x}", open->id())}};
     if (label != nullptr) labels.push_back({label, label_of(of.stats.name)});
     const std::string key = fmt::format("{} {}", subject, of.stats.name);
@@ -147,9 +150,9 @@ void HeapSeries::add_to(std::vector<prometheus::MetricFamily>& families) {
           .label.push_back({"budget_factor", fmt::format("{}", factor)});
     }
   });
+  for (const Usage& type : usage.pointer_types) add_row("ptr", "type", type, [](SeriesRow&) {});
   for (const Usage& root : usage.roots)
     add_row("root", "root", root, [&](SeriesRow& row) { row.add_traffic(root.stats); });
-  for (const Usage& type : usage.pointer_types) add_row("ptr", "type", type, [](SeriesRow&) {});
   open->meters().set_scrape_bytes(bytes);
 
   if (const Instant now = Clock::now(); now >= window_moved_at_ + kMissRatioWindow) {

@@ -17,7 +17,7 @@ struct HeapUsage {
   /// Only the total, the budget and the models' misses.
   HeapStats stats;
   std::uint64_t resident_bytes = 0;
-  /// The hundred with the most accesses, and one for all temporaries.
+  /// One for all temporaries, and then the hundred with the most accesses, in that order.
   std::vector<Usage> roots;
   std::vector<Usage> pointer_types;
 };
