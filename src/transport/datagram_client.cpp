@@ -20,19 +20,26 @@ constexpr std::size_t kSlots = ReceiveBuffer::kSlots;
 constexpr int kSocketBufferBytes = 1 << 20;
 constexpr std::size_t kCacheLineBytes = 64;
 
-struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(int))> bytes;
-};
+/// Both fill the buffer's first slots, and return the kernel's count of them.
+int receive_one(int socket, const ReceiveBuffer& buffer, std::span<std::size_t> lengths) {
+  const Uncancellable uncancellable;
+  const ssize_t length = recv(socket, buffer.slot(0), ReceiveBuffer::kSlotBytes, 0);
+  if (length < 0) return -1;
+  lengths[0] = static_cast<std::size_t>(length);
+  return 1;
+}
 
-/// The size of the packets that the kernel joined into this datagram.
-std::size_t stride_of(const mmsghdr& received) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&received.msg_hdr);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
-    return received.msg_len;
+int receive_several(int socket, const ReceiveBuffer& buffer, std::span<std::size_t> lengths) {
+  std::array<iovec, kSlots> slots;
+  std::array<mmsghdr, kSlots> received;
+  for (std::size_t i = 0; i < kSlots; ++i) {
+    slots[i] = {buffer.slot(i), ReceiveBuffer::kSlotBytes};
+    received[i].msg_hdr = {.msg_iov = &slots[i], .msg_iovlen = 1};
   }
-  int stride = 0;
-  std::memcpy(&stride, CMSG_DATA(control), sizeof stride);
-  return static_cast<std::size_t>(stride);
+  const Uncancellable uncancellable;
+  const int count = recvmmsg(socket, received.data(), kSlots, 0, nullptr);
+  for (int i = 0; i < count; ++i) lengths[i] = received[i].msg_len;
+  return count;
 }
 
 }  // namespace
@@ -98,26 +105,14 @@ bool DatagramClient::send(std::string_view request) {
 std::size_t DatagramClient::receive(ReceiveBuffer& buffer,
                                     absl::FunctionRef<void(std::string_view)> on_reply,
                                     bool expects_several) {
-  const std::size_t most = expects_several || halves_->came_in_pieces ? kSlots : 1;
-  std::array<iovec, kSlots> slots;
-  std::array<Control, kSlots> controls;
-  std::array<mmsghdr, kSlots> received;
-  for (std::size_t i = 0; i < most; ++i) {
-    slots[i] = {buffer.slot(i), ReceiveBuffer::kSlotBytes};
-    received[i].msg_hdr = {.msg_iov = &slots[i],
-                           .msg_iovlen = 1,
-                           .msg_control = &controls[i],
-                           .msg_controllen = sizeof(Control)};
-  }
-  const Uncancellable uncancellable;
-  const int count = recvmmsg(socket_.get(), received.data(), most, 0, nullptr);
+  std::array<std::size_t, kSlots> lengths{};
+  const int count = expects_several || halves_->came_in_pieces
+                        ? receive_several(socket_.get(), buffer, lengths)
+                        : receive_one(socket_.get(), buffer, lengths);
   if (count < 0) halves_->note_error();
   std::size_t replies = 0;
-  for (int i = 0; i < count; ++i) {
-    replies +=
-        halves_->reassembler.add({static_cast<char*>(slots[i].iov_base), received[i].msg_len},
-                                 stride_of(received[i]), on_reply);
-  }
+  for (int i = 0; i < count; ++i)
+    replies += halves_->reassembler.add({buffer.slot(i), lengths[i]}, on_reply);
   if (count > 0) halves_->came_in_pieces = replies < static_cast<std::size_t>(count);
   return replies;
 }

@@ -34,8 +34,8 @@ class DatagramClient {
   bool send(std::string_view request);
 
   /// Makes one non-blocking system call, passes each whole reply to `on_reply`, and returns their
-  /// number. A view lasts until `on_reply` returns. If at most one reply is due, saying so spares
-  /// the kernel a search for a second.
+  /// number. A view lasts until `on_reply` returns. If at most one reply is due, saying so halves
+  /// the kernel's work.
   std::size_t receive(ReceiveBuffer& buffer, absl::FunctionRef<void(std::string_view)> on_reply,
                       bool expects_several = true);
 

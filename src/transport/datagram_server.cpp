@@ -17,8 +17,6 @@
 namespace farheap::transport {
 namespace {
 
-constexpr int kEmptyReceivesWhenIdle = 3;
-
 /// What a channel needs once it carries traffic. Most of a client's channels never do.
 struct ActiveChannel {
   ActiveChannel(const ChannelKeys& keys, LinkFaults link)
@@ -146,7 +144,6 @@ struct DatagramServer::State {
   PacketQueue delayed_requests;
   std::atomic<Instant> request_due{Instant::max()};  ///< For the other side.
   PacketQueue replies;
-  int empty_receives = 0;  ///< In a row.
   DatagramCounters counters;
   std::function<void(Duration)> on_sent;
 };
@@ -172,7 +169,7 @@ void DatagramServer::time_replies(std::function<void(Duration)> on_sent) {
   state_->on_sent = std::move(on_sent);
 }
 
-std::span<const DatagramRequest> DatagramServer::receive() {
+std::span<const DatagramRequest> DatagramServer::receive(bool expects_several) {
   State& state = *state_;
   state.requests.clear();
   if (!state.delayed_requests.empty()) [[unlikely]] {
@@ -181,10 +178,8 @@ std::span<const DatagramRequest> DatagramServer::receive() {
       state.admit(entry.bytes(), entry.path, true);
     }
   }
-  // A request that finds the worker idle is probably alone, and a search for a second delays it.
-  const bool is_idle = state.empty_receives >= kEmptyReceivesWhenIdle;
-  const std::size_t count = state.socket.receive(is_idle ? 1 : kBatch - state.requests.size());
-  state.empty_receives = count == 0 ? state.empty_receives + (is_idle ? 0 : 1) : 0;
+  const std::size_t count =
+      state.socket.receive(expects_several ? kBatch - state.requests.size() : 1);
   state.prefetch(count);
   for (std::size_t i = 0; i < count; ++i)
     state.admit(state.socket.packet(i), state.socket.path(i), false);

@@ -67,8 +67,9 @@ class DatagramServer {
   /// less any injected delay.
   void time_replies(std::function<void(Duration)> on_sent);
 
-  /// Makes one non-blocking system call, and returns the authentic requests.
-  std::span<const DatagramRequest> receive();
+  /// Makes one non-blocking system call, and returns the authentic requests. Unless it
+  /// `expects_several`, it takes at most one from the socket, and is that much quicker.
+  std::span<const DatagramRequest> receive(bool expects_several = true);
   /// Seals at most kMaxReplyBytes, and queues them. Does nothing if the channel has gone.
   void reply(const ReturnPath& path, std::string_view message) { reply(path, message, *this); }
   /// The same, but the reply joins the queue of `sender`.

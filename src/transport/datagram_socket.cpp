@@ -34,12 +34,25 @@ void append_control(msghdr& message, int level, int type, const Value& value) {
   message.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
+/// As sendmmsg(). The kernel takes a tenth less time over a lone packet in a plainer call.
+int send_messages(int socket, std::span<mmsghdr> messages) {
+  const Uncancellable uncancellable;
+  if (messages.size() > 1) return sendmmsg(socket, messages.data(), messages.size(), 0);
+  const msghdr& only = messages.front().msg_hdr;
+  const ssize_t sent = only.msg_controllen != 0
+                           ? sendmsg(socket, &only, 0)
+                           : sendto(socket, only.msg_iov->iov_base, only.msg_iov->iov_len, 0,
+                                    static_cast<const sockaddr*>(only.msg_name), only.msg_namelen);
+  return sent < 0 ? -1 : 1;
+}
+
 }  // namespace
 
 DatagramSocket::DatagramSocket(const Endpoint& address)
     : socket_(open_datagram_socket(address)),
       endpoint_(bind_socket(socket_, address)),
       wildcard_(address.is_wildcard()),
+      wants_control_(wildcard_),
       buffers_(kBatch * kRequestSlotBytes, Mapping::Pages::kSmall) {
   grow_buffers(socket_, kServerBufferBytes);
   // A packet that may be fragmented needs an IP id, from a counter that all cores share.
@@ -49,7 +62,10 @@ DatagramSocket::DatagramSocket(const Endpoint& address)
     set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
-void DatagramSocket::stamp_arrivals() { set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1); }
+void DatagramSocket::stamp_arrivals() {
+  set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  wants_control_ = true;
+}
 
 void DatagramSocket::prepare_to_receive(std::size_t index) {
   Envelope& envelope = envelopes_[index];
@@ -64,9 +80,21 @@ void DatagramSocket::prepare_to_receive(std::size_t index) {
 
 std::size_t DatagramSocket::receive(std::size_t most) {
   for (std::size_t i = 0; i < received_count_; ++i) prepare_to_receive(i);
+  if (most == 1 && !wants_control_) return received_count_ = try_receive_plainly() ? 1 : 0;
   const Uncancellable uncancellable;
   received_count_ = std::max(recvmmsg(socket_.get(), received_.data(), most, 0, nullptr), 0);
   return received_count_;
+}
+
+bool DatagramSocket::try_receive_plainly() {
+  msghdr& message = received_[0].msg_hdr;
+  const Uncancellable uncancellable;
+  const ssize_t length = recvfrom(socket_.get(), buffers_.data(), kRequestSlotBytes, 0,
+                                  static_cast<sockaddr*>(message.msg_name), &message.msg_namelen);
+  if (length < 0) return false;
+  received_[0].msg_len = static_cast<unsigned>(length);
+  message.msg_controllen = 0;
+  return true;
 }
 
 std::span<char> DatagramSocket::packet(std::size_t index) const {
@@ -129,14 +157,14 @@ bool DatagramSocket::send_one_by_one(PacketQueue::Entry& train) const {
 }
 
 std::size_t DatagramSocket::send(std::span<PacketQueue::Entry> trains) {
-  const Uncancellable uncancellable;
   std::array<Envelope, kBatch> envelopes;
   std::array<mmsghdr, kBatch> messages;
   for (std::size_t i = 0; i < trains.size(); ++i)
     messages[i].msg_hdr = address_train(trains[i], envelopes[i]);
   std::size_t refused = 0;
   for (std::size_t next = 0; next < trains.size();) {
-    const int sent = sendmmsg(socket_.get(), &messages[next], trains.size() - next, 0);
+    const int sent =
+        send_messages(socket_.get(), std::span(messages).first(trains.size()).subspan(next));
     if (sent > 0) {
       next += sent;
       continue;

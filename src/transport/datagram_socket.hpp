@@ -1,4 +1,4 @@
-// A server's unconnected UDP socket, which moves a batch of datagrams in each system call.
+// A server's unconnected UDP socket, which can move a batch of datagrams in one system call.
 // Bound to a wildcard, it answers from the address that was asked, as a connected client requires.
 #pragma once
 
@@ -47,12 +47,14 @@ class DatagramSocket {
   };
 
   void prepare_to_receive(std::size_t index);
+  bool try_receive_plainly();
   msghdr address_train(PacketQueue::Entry& train, Envelope& envelope) const;
   bool send_one_by_one(PacketQueue::Entry& train) const;
 
   FileDescriptor socket_;
   Endpoint endpoint_;
   bool wildcard_;
+  bool wants_control_;                     ///< Whether a request needs its control messages.
   std::atomic<bool> may_fragment_{false};  ///< Once a route has turned out too narrow for a packet.
   Mapping buffers_;
   std::array<Envelope, kBatch> envelopes_{};

@@ -1,6 +1,7 @@
 #include "transport/reassembler.hpp"
 
 #include <algorithm>
+#include <string_view>
 
 namespace farheap::transport {
 namespace {
@@ -8,6 +9,18 @@ namespace {
 std::span<char> packet_at(std::span<char> packets, std::size_t stride, std::size_t index) {
   const std::size_t offset = std::min(index * stride, packets.size());
   return packets.subspan(offset, std::min(stride, packets.size() - offset));
+}
+
+/// The length of the first packet. The kernel would say, but only in a dearer system call. Each
+/// packet begins with the channel's random ID, which ciphertext matches once in 2^64 places.
+std::size_t stride_of(std::span<const char> packets, ChannelId channel) {
+  const std::span first = packets.first(std::min(packets.size(), kPacketBytes));
+  const auto header = PacketHeader::parse(first);
+  if (!header || header->index + 1 < header->count) return first.size();
+  const std::string_view start =
+      std::string_view(packets.data(), packets.size()).substr(0, kPacketBytes + sizeof channel);
+  const std::string_view id(reinterpret_cast<const char*>(&channel), sizeof channel);
+  return std::min(start.find(id, kHeaderBytes + 1), first.size());
 }
 
 bool starts_with_whole_message(std::span<char> packets, std::size_t stride, PacketHeader expected) {
@@ -31,9 +44,10 @@ std::span<char> join_in_place(std::span<char> packets, std::size_t stride, std::
 
 }  // namespace
 
-std::size_t Reassembler::add(std::span<char> packets, std::size_t stride, OnMessage on_message) {
+std::size_t Reassembler::add(std::span<char> packets, OnMessage on_message) {
+  const std::size_t stride = stride_of(packets, channel_);
   std::size_t messages = 0;
-  while (!packets.empty() && stride != 0) {
+  while (!packets.empty()) {
     const auto packet = packet_at(packets, stride, 0);
     const auto header = PacketHeader::parse(packet);
     std::size_t used = 1;

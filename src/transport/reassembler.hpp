@@ -21,9 +21,9 @@ class Reassembler {
 
   Reassembler(ChannelId channel, const ChannelKeys::Key& key) : channel_(channel), opener_(key) {}
 
-  /// Takes packets laid end to end, all of `stride` bytes but the last, and overwrites them.
-  /// Returns the number of messages that they completed.
-  std::size_t add(std::span<char> packets, std::size_t stride, OnMessage on_message);
+  /// Takes packets laid end to end, all of one length but the last, as UDP_GRO joins them. It
+  /// overwrites them, and returns the number of messages that they completed.
+  std::size_t add(std::span<char> packets, OnMessage on_message);
   void prefetch() const { opener_.prefetch(); }
 
  private:

@@ -33,9 +33,7 @@ void fuzz(std::string_view input) {
       datagram.replace(choices.ConsumeIntegralInRange<std::size_t>(0, datagram.size()),
                        patch.size(), patch);
     }
-    const std::size_t stride =
-        choices.ConsumeBool() ? choices.ConsumeIntegral<std::uint16_t>() : kPacketBytes;
-    reassembler.add(datagram, stride, [&](std::string_view message) {
+    reassembler.add(datagram, [&](std::string_view message) {
       const std::size_t erased = awaited.erase(std::string(message));
       FARHEAP_CHECK(erased == 1);
     });

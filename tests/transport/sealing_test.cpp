@@ -20,8 +20,7 @@ std::string seal_train(Sealer& sealer, std::string_view message) {
 
 std::vector<std::string> add(Reassembler& reassembler, std::string packets) {
   std::vector<std::string> messages;
-  reassembler.add(packets, kPacketBytes,
-                  [&](std::string_view message) { messages.emplace_back(message); });
+  reassembler.add(packets, [&](std::string_view message) { messages.emplace_back(message); });
   return messages;
 }
 
@@ -135,6 +134,30 @@ TEST(ReassemblerTest, SeparatesMessagesThatTheKernelJoined) {
   packets += seal_train(sealer, cut);
   EXPECT_TRUE(add(reassembler, packets.substr(0, 4 * kPacketBytes)) == std::vector{full});
   EXPECT_TRUE(add(reassembler, packets.substr(4 * kPacketBytes)) == std::vector{cut});
+}
+
+TEST(ReassemblerTest, SeparatesJoinedPacketsOfEveryLength) {
+  constexpr ChannelId kChannel = 0x9E3779B97F4A7C15;
+  Sealer sealer(kChannel, kKey);
+  Reassembler reassembler(kChannel, kKey);
+  for (std::size_t size = 0; fragment_count(size) == 1; ++size) {
+    const std::vector messages{random_bytes(size, 1), random_bytes(size, 2),
+                               random_bytes(size / 2, 3)};
+    const std::string first = seal_train(sealer, messages[0]);
+    std::string packets = first + first;  // The network has sent it twice.
+    for (std::size_t i = 1; i < messages.size(); ++i) packets += seal_train(sealer, messages[i]);
+    ASSERT_TRUE(add(reassembler, packets) == messages) << size;
+  }
+}
+
+TEST(ReassemblerTest, SeparatesALastFragmentFromTheMessageThatWasJoinedToIt) {
+  Sealer sealer(1, kKey);
+  Reassembler reassembler(1, kKey);
+  const std::vector messages{random_bytes(2000), random_bytes(100)};
+  const std::string train = seal_train(sealer, messages[0]);
+  EXPECT_TRUE(add(reassembler, train.substr(0, kPacketBytes)).empty());
+  EXPECT_TRUE(add(reassembler, train.substr(kPacketBytes) + seal_train(sealer, messages[1])) ==
+              messages);
 }
 
 TEST(ReassemblerTest, ForgedFragmentsNeitherPassNorBlockLaterMessages) {

@@ -100,13 +100,20 @@ void DirectLink::plan_looks(Instant not_before) {
   busy_receive_at_ = std::max(receive_at_, not_before);
 }
 
+bool DirectLink::may_have_several_replies(Instant now) const {
+  const auto may_have_reply = [&](const Request& request) {
+    return !request.reads.empty() && now >= request.sent + fastest_trip_;
+  };
+  return forget_at_ != Instant::max() || std::ranges::count_if(requests_, may_have_reply) > 1;
+}
+
 // A request is late only if the socket is empty, so the thread's own absence does not count.
 bool DirectLink::look(Instant now, DirectSink& sink) {
   bool answered = false;
   transport::ReceiveBuffer buffer;
   const std::size_t replies = socket_->receive(
       buffer, [&](std::string_view reply) { answered |= on_reply(reply, now, sink); },
-      in_flight_ != 1 || forget_at_ != Instant::max());
+      may_have_several_replies(now));
   if (replies == 0 && now >= late_at_) {
     give_up(now, sink);
     answered = true;

@@ -74,6 +74,7 @@ class alignas(kCacheLineBytes) DirectLink {
     std::vector<Read*> reads;
   };
 
+  bool may_have_several_replies(Instant now) const;
   bool look(Instant now, DirectSink& sink);
   bool on_reply(std::string_view reply, Instant now, DirectSink& sink);
   void on_no_answer(Read& read, const protocol::ReadItem& item, DirectSink& sink);

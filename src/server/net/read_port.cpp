@@ -17,6 +17,8 @@ constexpr std::size_t kMaxWaiting = 512;
 /// About a full turn. A stand-in finds nothing of the port in its cache, so helping sooner costs a
 /// busy server more than it saves.
 constexpr Duration kLongestAbsence = std::chrono::microseconds(35);
+/// What comes this soon after an empty look is probably alone.
+constexpr Duration kLoneRequestTime = std::chrono::microseconds(10);
 
 }  // namespace
 
@@ -89,7 +91,8 @@ bool ReadPort::close() {
 }
 
 bool ReadPort::take_turn(Instant now, ReadPort& by) {
-  std::span<const DatagramRequest> requests = socket_.receive();
+  std::span<const DatagramRequest> requests = socket_.receive(now >= alone_until_);
+  alone_until_ = requests.empty() ? now + kLoneRequestTime : Instant();
   const std::size_t waiting = requests.size() + light_.size() + heavy_.size();
   if (waiting > 0) shares_.observe(now, waiting);
   if (waiting > requests.size() || waiting > kTurnRequests) {

@@ -75,6 +75,7 @@ class ReadPort {
 
   // It guards the rest, and the socket's channels.
   alignas(kCacheLineBytes) SpinLock lock_;
+  Instant alone_until_;
   FairShares shares_;
   absl::node_hash_map<transport::ChannelId, Channel> channels_;
   std::deque<Waiting> light_;

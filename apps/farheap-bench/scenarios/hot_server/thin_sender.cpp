@@ -128,7 +128,7 @@ void ThinSender::collect(Instant now) {
 const ThinSender::Asked* ThinSender::check(ThinLine& line, std::span<char> packet) {
   if (!line.opener) return find(protocol::load<std::uint64_t>(packet.data()));
   const Asked* asked = nullptr;
-  const std::size_t opened = line.opener->add(packet, packet.size(), [&](std::string_view reply) {
+  const std::size_t opened = line.opener->add(packet, [&](std::string_view reply) {
     protocol::ReadReplyParser parser(reply);
     asked = find(parser.id());
     if (asked == nullptr) return;

@@ -60,7 +60,7 @@ Report time_sealing(const Trial& trial, std::size_t message_bytes) {
   for (const Instant end = Clock::now() + trial.length; Clock::now() < end;) {
     const Instant start = Clock::now();
     sealer.seal(message, train.data());
-    wrong += 1 - reassembler.add(train, transport::kPacketBytes, [](std::string_view) {});
+    wrong += 1 - reassembler.add(train, [](std::string_view) {});
     pairs.record(Clock::now() - start);
   }
   return Report()
