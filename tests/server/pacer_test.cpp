@@ -40,6 +40,17 @@ TEST_F(PacerTest, ABurstOfReadsGoesBeforeAllOtherWork) {
   EXPECT_LE(work(), 4us);
 }
 
+TEST_F(PacerTest, OnlyAPollerPutsOffItsNextLookForOtherWork) {
+  pacer.found_no_work();
+  EXPECT_FALSE(pacer.has_just_found_no_work()) << "it would go to sleep with work undone";
+  read_for(10us);
+  pacer.found_no_work();
+  pacer.looked_for_reads(now += 1us, false);
+  EXPECT_TRUE(pacer.has_just_found_no_work());
+  pacer.looked_for_reads(now += 3us, false);
+  EXPECT_FALSE(pacer.has_just_found_no_work());
+}
+
 TEST_F(PacerTest, EndlessReadsLeaveOtherWorkAQuarterInShortTurns) {
   const Instant start = now;
   Duration worked{};

@@ -52,7 +52,12 @@ class Pacer {
   /// while.
   bool reads_go_first() const { return read_credit_ > Duration::zero(); }
   /// No other work was waiting, so reads get their full allowance again.
-  void found_no_work() { read_credit_ = kMostReads; }
+  void found_no_work() {
+    read_credit_ = kMostReads;
+    no_work_at_ = now_;
+  }
+  /// A poller then looks only for reads, which it finds in a third of the time.
+  bool has_just_found_no_work() const { return now_ - no_work_at_ < kLeastGap && !should_sleep(); }
   /// With no read for a while, other work need not keep stopping to look for one.
   bool may_skip_look() const {
     return now_ - last_look_ < (now_ - last_read_ > kReadsExpectedFor ? kQuietGap : kLeastGap);
@@ -106,6 +111,7 @@ class Pacer {
   Instant last_look_;
   Instant last_read_;
   Instant last_job_;
+  Instant no_work_at_;
   Instant last_stream_work_;
   Duration read_credit_{};
   std::int64_t looks_with_reads_ = 0;

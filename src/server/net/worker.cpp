@@ -87,7 +87,12 @@ void Worker::run() {
   port_watcher_.watch({});
   while (!stopping_.load(std::memory_order_relaxed)) {
     const bool read = look_for_reads();
-    if ((read && pacer_.reads_go_first()) || take_turn()) continue;
+    if (read && pacer_.reads_go_first()) continue;
+    if (pacer_.has_just_found_no_work()) {
+      help_neighbours();
+      continue;
+    }
+    if (take_turn()) continue;
     pacer_.found_no_work();
     if (read) continue;
     if (!pacer_.should_sleep()) {
