@@ -42,8 +42,8 @@ bool Batches::follows_dropped_write(const detail::VisitBatch& batch) const {
 
 [[gnu::flatten]] void Batches::enter_lines(std::span<detail::VisitRequest> requests) {
   for (detail::VisitRequest& request : requests) {
-    const std::uint64_t hash = request.key.size() == VisitLine::kShortKeyBytes
-                                   ? space_.hash({request.key.data(), VisitLine::kShortKeyBytes})
+    const std::uint64_t hash = request.key.size() == kShortKeyBytes
+                                   ? space_.hash({request.key.data(), kShortKeyBytes})
                                    : space_.hash(request.key);
     lines_->enter(request, KeyLines::line_of(space_, hash), *this);
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/bits.hpp"
+#include "base/branch_free.hpp"
 #include "base/check.hpp"
 #include "runtime/heap/core_space.hpp"
 
@@ -24,7 +25,6 @@ constexpr Duration kPatienceWithKeeper = std::chrono::microseconds(400);
 constexpr Duration kPatienceWithOwnVisit = std::chrono::milliseconds(5);
 // With the rest of the places free, the next free one is soon found.
 constexpr std::size_t kMostOpenVisits = kVisitPlaces / 4 * 3;
-constexpr VisitNumber kMostNumbersAhead = 2 * kVisitPlaces;
 
 std::uint64_t key_word_of(std::string_view key) {
   std::uint64_t word = 0;
@@ -38,13 +38,6 @@ std::uint64_t key_word_of(std::string_view key) {
   return word;
 }
 
-bool is_near_receiver(VisitRing& ring) {
-  if (ring.last_sent - ring.known_taken >= kMostNumbersAhead) {
-    ring.known_taken = ring.last_taken.load(std::memory_order_acquire);
-  }
-  return ring.last_sent - ring.known_taken < kMostNumbersAhead;
-}
-
 }  // namespace
 
 Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
@@ -53,148 +46,182 @@ Dispatcher::Dispatcher(const CoreSpace& space, const ShardDeal& deal,
       deal_(deal),
       circle_(membership.circle()),
       own_(membership.index()),
-      settled_(settled) {}
+      settled_(settled) {
+  queued_.reserve(kMostQueued);
+}
+
+Dispatcher::~Dispatcher() {
+  for (const std::unique_ptr<Route>& route : routes_) {
+    if (route) route->ring.sending = static_cast<const VisitRing::Sending&>(*route);
+  }
+}
+
+std::size_t Dispatcher::Route::find_room() {
+  constexpr std::size_t kSlots = decltype(ring.visits)::kSlots;
+  if (last_sent - known_taken >= kSlots)
+    known_taken = ring.last_taken.load(std::memory_order_acquire);
+  const std::size_t untaken = last_sent - known_taken;
+  const std::size_t unheard = last_sent - without_outcome - outcomes_heard;
+  FARHEAP_CHECK(untaken <= kSlots && open <= kMostOpenVisits);
+  return std::min({kSlots - untaken, kVisitPlaces - unheard, kMostOpenVisits - open});
+}
+
+void Dispatcher::Route::try_take_back(VisitNumber number) {
+  if (ring.receipt(number).try_claim(number, VisitStage::kTakenBack)) ++without_outcome;
+}
+
+Dispatcher::Route& Dispatcher::route_to(MemberIndex to) {
+  if (!routes_[to]) routes_[to] = std::make_unique<Route>(circle_.open_ring(own_, to), to);
+  return *routes_[to];
+}
 
 void Dispatcher::follow(const Roster::View& view, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
-  view_revision_ = view.revision;
   shares_.follow(deal_, std::span(view.weights).first(view.shares));
-  follow_at_ = now + kRoutingPeriod;
   for_each_bit(deaf_, [this](std::size_t member) {
-    const VisitRing& ring = circle_.ring(own_, static_cast<MemberIndex>(member));
-    if (ring.last_taken.load(std::memory_order_relaxed) == ring.last_sent)
+    const Route& route = *routes_[member];
+    if (route.ring.last_taken.load(std::memory_order_relaxed) == route.last_sent)
       deaf_ &= ~only_bit(member);
   });
-  keepers_ = only_bit(own_);
+  keepers_ = only_bit(route_to(own_).to);
   for (std::size_t share = 0; share < view.shares; ++share) {
     const MemberIndex keeper =
         share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
     const bool is_in_reach =
-        keeper != own_ && (deaf_ & only_bit(keeper)) == 0 && circle_.try_open_ring(own_, keeper);
-    keeper_of_[share] = is_in_reach ? keeper : own_;
-    keepers_ |= only_bit(keeper_of_[share]);
+        (deaf_ & only_bit(keeper)) == 0 && (routes_[keeper] || circle_.try_open_ring(own_, keeper));
+    route_of_[share] = &route_to(is_in_reach ? keeper : own_);
+    keepers_ |= only_bit(route_of_[share]->to);
   }
+  view_revision_ = view.revision;
+  follow_at_ = now + kRoutingPeriod;
 }
 
+// The visits stay in their own order, since a loop for each keeper would end unpredictably.
 [[gnu::flatten]] void Dispatcher::queue(std::span<VisitRequest> requests) {
   for (VisitRequest& request : requests) {
-    const std::uint64_t hash = KeyLines::hash_of(space_, request);
-    const MemberIndex to = keeper_of_[shares_.of_key(hash)];
-    queues_[to].push_back(&request);
-    queued_for_ |= only_bit(to);
+    Route& route = *route_of_[shares_.of_key(KeyLines::hash_of(space_, request))];
+    route.ring.visits.expect_to_write(route.next_slot++);
+    prefetch_for_write(&route.place_of(route.next_slot));
+    request.sent_to = route.to;
+    queued_.push_back(&request);
   }
 }
 
-Dispatcher::Route& Dispatcher::route_to(MemberIndex to) {
-  if (!routes_[to])
-    routes_[to] = std::make_unique<Route>(Route{.ring = circle_.open_ring(own_, to)});
-  return *routes_[to];
-}
-
-void Dispatcher::send() {
-  for_each_bit(queued_for_, [this](std::size_t to) {
-    Route& route = route_to(static_cast<MemberIndex>(to));
-    route.ring.visits.expect_to_write(queues_[to].size());
-    prefetch_for_write(&route.place_of(route.ring.last_sent + 4));
-  });
-  for_each_bit(std::exchange(queued_for_, 0) & ~only_bit(own_), [this](std::size_t to) {
-    send_to(static_cast<MemberIndex>(to));
-    if (queues_[to].empty()) return;
-    queues_[own_].insert(queues_[own_].end(), queues_[to].begin(), queues_[to].end());
-    queues_[to].clear();
-  });
-  if (!queues_[own_].empty()) send_to(own_);
-  if (!queues_[own_].empty()) queued_for_ = only_bit(own_);
-}
-
-inline Dispatcher::Route::Sent* Dispatcher::sent_to(MemberIndex to,
-                                                    const detail::PlaceInLine* place) {
-  const bool is_there = place != nullptr && place->stage == LineStage::kSent &&
-                        place->sent_to == to && place->starter == &settled_.starter;
-  return is_there ? &routes_[to]->places[place->ring_place] : nullptr;
-}
-
-void Dispatcher::send_to(MemberIndex to) {
-  Route& route = route_to(to);
-  VisitRing& ring = route.ring;
-  std::vector<VisitRequest*>& queue = queues_[to];
-  std::size_t next = 0;
-  while (next != queue.size() && route.open < kMostOpenVisits && is_near_receiver(ring)) {
-    VisitLine* const line = ring.visits.next_free();
-    if (line == nullptr) break;
-    std::uint32_t count = 0;
-    while (count < VisitLine::kItems && next != queue.size()) {
-      VisitRequest& request = *queue[next++];
-      VisitNumber number = ring.last_sent + 1;
-      while (route.place_of(number).request != nullptr) ++number;
-      VisitNumber after = 0;
-      if (request.earlier != nullptr) {
-        const Route::Sent* const earlier = sent_to(to, request.earlier);
-        if (earlier == nullptr || (after = number - earlier->number) >= kVisitPlaces) [[unlikely]] {
-          settled_.lines.wait(request);
-          continue;
-        }
-      }
-      route.place_of(ring.last_sent = number) = {&request, number};
-      request.ring_place = static_cast<std::uint16_t>(number % kVisitPlaces);
-      request.sent_to = to;
-      request.stage = LineStage::kSent;
-      line->shapes[count] = {static_cast<std::uint32_t>(number % VisitLine::kNumbers),
-                             static_cast<std::uint32_t>(request.key.size()),
-                             static_cast<std::uint32_t>(after), request.writes ? 1U : 0U};
-      line->keys[count] = key_word_of(request.key);
-      line->notes[count++] = request.note;
-      if (request.later != nullptr && request.later->stage == LineStage::kWaiting) [[unlikely]]
-        queue_follower(to, *request.later);
-    }
-    if (count == 0) break;
-    ring.visits.publish(count);
-    route.open += count;
-    awaited_ |= only_bit(to);
+// Either list may grow meanwhile.
+[[gnu::flatten]] void Dispatcher::send() {
+  Route& own = *routes_[own_];
+  std::size_t sent = 0;
+  while (sent != kept_.size() && try_send(own, *kept_[sent])) ++sent;
+  kept_.erase(kept_.begin(), kept_.begin() + static_cast<std::ptrdiff_t>(sent));
+  for (std::size_t next = 0; next != queued_.size(); ++next) {  // NOLINT(modernize-loop-convert)
+    VisitRequest& request = *queued_[next];
+    if (!try_send(*routes_[request.sent_to], request) && !try_send(own, request)) [[unlikely]]
+      kept_.push_back(&request);
   }
-  queue.erase(queue.begin(), queue.begin() + static_cast<std::ptrdiff_t>(next));
+  queued_.clear();
 }
 
-void Dispatcher::queue_follower(MemberIndex to, detail::PlaceInLine& follower) {
-  if (follower.starter != &settled_.starter) return;
-  auto& request = static_cast<VisitRequest&>(follower);
-  if (request.batch->follows_dropped_write) return;
-  queues_[to].push_back(&request);
-  settled_.lines.stop_waiting(request);
+inline bool Dispatcher::try_send(Route& route, VisitRequest& request) {
+  awaited_ |= only_bit(route.to);  // With no room too, since outcomes may make some.
+  if (route.room == 0 || route.place_of(route.last_sent + 1).request != nullptr) [[unlikely]] {
+    if (!try_make_room(route)) return false;
+  }
+  const VisitNumber number = route.last_sent + 1;
+  Route::Sent& sent = route.place_of(number);
+  sent.number = number;
+  request.ring_place = static_cast<std::uint16_t>(number % kVisitPlaces);
+  request.sent_to = route.to;
+  request.stage = LineStage::kSent;
+  // The first of a line follows itself.
+  const auto& earlier = or_else<detail::PlaceInLine>(request.earlier, request);
+  const VisitNumber after = number - route.places[earlier.ring_place].number;
+  if (!is_on(route, earlier) || after >= kVisitPlaces) [[unlikely]] {
+    request.stage = LineStage::kFree;
+    settled_.lines.wait(request);
+    return true;
+  }
+  sent.request = &request;
+  const VisitLabel label{static_cast<std::uint16_t>(request.key.size()),
+                         static_cast<std::uint16_t>(after), request.writes};
+  route.ring.visits.write(
+      number - 1, label.word(),
+      {key_word_of(request.key), request.note, KeyLines::hash_of(space_, request)});
+  route.next_slot = route.last_sent = number;
+  --route.room;
+  ++route.open;
+  if (settled_.lines.any_waits()) [[unlikely]]
+    queue_follower(route, request);
+  return true;
+}
+
+[[gnu::noinline]] bool Dispatcher::try_make_room(Route& route) {
+  for (;; --route.room) {
+    if (route.room == 0) route.room = static_cast<std::uint32_t>(route.find_room());
+    if (route.room == 0) return false;
+    if (route.place_of(route.last_sent + 1).request == nullptr) return true;
+    route.ring.visits.write(route.last_sent++, VisitLabel::kBlank, {});
+    ++route.without_outcome;
+  }
+}
+
+inline bool Dispatcher::is_on(const Route& route, const detail::PlaceInLine& place) const {
+  return place.stage == LineStage::kSent && place.sent_to == route.to &&
+         place.starter == &settled_.starter;
+}
+
+Dispatcher::Route::Sent* Dispatcher::sent_on(Route& route, const detail::PlaceInLine* place) const {
+  return place != nullptr && is_on(route, *place) ? &route.places[place->ring_place] : nullptr;
+}
+
+[[gnu::noinline]] void Dispatcher::queue_follower(const Route& route, const VisitRequest& request) {
+  detail::PlaceInLine* const later = request.later;
+  if (later == nullptr || later->stage != LineStage::kWaiting ||
+      later->starter != &settled_.starter)
+    return;
+  auto& follower = static_cast<VisitRequest&>(*later);
+  if (follower.batch->follows_dropped_write) return;
+  follower.sent_to = route.to;
+  queued_.push_back(&follower);
+  settled_.lines.stop_waiting(follower);
 }
 
 void Dispatcher::expect_outcomes() const {
-  for_each_bit(awaited_, [this](std::size_t to) { routes_[to]->ring.outcomes.expect_to_read(); });
+  for_each_bit(awaited_, [this](std::size_t to) {
+    routes_[to]->ring.outcomes.expect_to_read(routes_[to]->outcomes_heard);
+  });
+}
+
+inline void Dispatcher::hear_outcomes(Route& route) {
+  const auto hear = [&](std::uint64_t position, std::uint64_t word, std::uint64_t note) {
+    const auto [number, was_visited] = OutcomeLabel::of(word);
+    route.outcomes_heard = position + 1;
+    route.known_taken = choose(number > route.known_taken, number, route.known_taken);
+    Route::Sent& sent = route.place_of(number);
+    if (sent.request == nullptr || sent.number != number) [[unlikely]]
+      return;  // Its receipt has told already.
+    if (!was_visited) [[unlikely]]
+      return end_by_receipt(route, sent, false);
+    sent.request->note = note;
+    settled_.finish(*std::exchange(sent.request, nullptr), VisitOutcome::kVisited);
+    --route.open;
+  };
+  route.ring.outcomes.read(route.outcomes_heard, hear);
 }
 
 void Dispatcher::settle(Instant now, bool gives_up_all) {
   const bool checks = now >= check_at_;
   if (checks) check_at_ = now + Roster::kLateTime;
-  for_each_bit(awaited_, [&](std::size_t member) {
-    const auto to = static_cast<MemberIndex>(member);
+  for_each_bit(awaited_, [&](std::size_t to) {
     Route& route = *routes_[to];
-    route.ring.outcomes.read_all([&](const OutcomeLine& line, std::uint32_t place) {
-      const OutcomeLine::Label label = line.labels[place];
-      Route::Sent& sent = route.place_of(label.number);
-      // Its receipt may have told already.
-      if (sent.request == nullptr || sent.number % OutcomeLine::kNumbers != label.number) return;
-      if (label.was_visited == 0) return end_by_receipt(to, sent, false);
-      sent.request->note = line.notes[place];
-      settled_.finish(*std::exchange(sent.request, nullptr), VisitOutcome::kVisited);
-      --route.open;
-    });
-    if (checks) check(to, now);
+    hear_outcomes(route);
+    if (checks) check(route, now);
     if (gives_up_all || (keepers_ & ~deaf_ & only_bit(to)) == 0) [[unlikely]]
-      take_back(to, route.ring.last_sent, true);
-    if (route.open != 0) return;
-    awaited_ &= ~only_bit(to);
-    route.closed = route.ring.last_sent;
+      take_back(route, route.last_sent, true);
+    awaited_ ^= static_cast<std::uint64_t>(route.open == 0) << to;
+    route.closed = choose(route.open == 0, route.last_sent, route.closed);
   });
   if (!gives_up_all) return;
-  for_each_bit(std::exchange(queued_for_, 0), [&](std::size_t to) {
-    for (VisitRequest* request : queues_[to]) settled_.give_up(*request);
-    queues_[to].clear();
-  });
+  for (VisitRequest* request : std::exchange(kept_, {})) settled_.give_up(*request);
 }
 
 void Dispatcher::withdraw_expired() {
@@ -202,59 +229,56 @@ void Dispatcher::withdraw_expired() {
     Route& route = *routes_[to];
     for (Route::Sent& sent : route.places) {
       if (sent.request == nullptr || !sent.request->batch->has_expired) continue;
-      route.ring.receipt(sent.number).try_claim(sent.number, VisitStage::kTakenBack);
-      end_by_receipt(static_cast<MemberIndex>(to), sent, true);
+      route.try_take_back(sent.number);
+      end_by_receipt(route, sent, true);
     }
   });
-  for_each_bit(queued_for_, [&](std::size_t to) { settled_.drop_expired(queues_[to]); });
+  settled_.drop_expired(kept_);
 }
 
-void Dispatcher::check(MemberIndex to, Instant now) {
-  Route& route = *routes_[to];
-  const VisitNumber awaited = std::exchange(route.to_be_taken, route.ring.last_sent);
+void Dispatcher::check(Route& route, Instant now) {
+  const bool is_own = route.to == own_;
+  const VisitNumber awaited = std::exchange(route.to_be_taken, route.last_sent);
   if (const Route::Sent& sent = route.place_of(awaited);
-      to != own_ && sent.request != nullptr && sent.number == awaited &&
+      !is_own && route.known_taken < awaited && sent.request != nullptr && sent.number == awaited &&
       route.ring.last_taken.load(std::memory_order_relaxed) < awaited) {
-    deaf_ |= only_bit(to);
+    deaf_ |= only_bit(route.to);
     follow_at_ = now;
   }
   if (now < route.check_done_at) return;
-  route.check_done_at = now + (to == own_ ? kPatienceWithOwnVisit : kPatienceWithKeeper);
-  take_back(to, std::exchange(route.to_be_done, route.ring.last_sent), to != own_);
+  route.check_done_at = now + (is_own ? kPatienceWithOwnVisit : kPatienceWithKeeper);
+  take_back(route, std::exchange(route.to_be_done, route.last_sent), !is_own);
 }
 
-void Dispatcher::take_back(MemberIndex to, VisitNumber last, bool tries_again) {
-  Route& route = *routes_[to];
+void Dispatcher::take_back(Route& route, VisitNumber last, bool tries_again) {
   if (last <= route.closed) return;
   const VisitNumber first = last - std::min<VisitNumber>(last - route.closed, kVisitPlaces) + 1;
   route.closed = last;
   for (VisitNumber place = first; place <= last && route.open != 0; ++place) {
     Route::Sent& sent = route.place_of(place);
     if (sent.request == nullptr || sent.number > last) continue;
-    route.ring.receipt(sent.number).try_claim(sent.number, VisitStage::kTakenBack);
-    end_by_receipt(to, sent, tries_again);
+    route.try_take_back(sent.number);
+    end_by_receipt(route, sent, tries_again);
     if (sent.request != nullptr) route.closed = std::min(route.closed, sent.number - 1);
   }
 }
 
-void Dispatcher::end_by_receipt(MemberIndex to, Route::Sent& sent, bool tries_again) {
-  Route& route = *routes_[to];
+void Dispatcher::end_by_receipt(Route& route, Route::Sent& sent, bool tries_again) {
   const VisitStage stage = route.ring.receipt(sent.number).stage(sent.number);
   if (stage <= VisitStage::kRunning) return;
   if (stage >= VisitStage::kVisited) return end(route, sent, tries_again);
-  if (!try_take_back_followers(to, *sent.request)) return;
+  if (!try_take_back_followers(route, *sent.request)) return;
   for (Route::Sent* next = &sent; next != nullptr;) {
-    Route::Sent& unmade = *std::exchange(next, sent_to(to, next->request->later));
+    Route::Sent& unmade = *std::exchange(next, sent_on(route, next->request->later));
     end(route, unmade, tries_again);
   }
 }
 
-bool Dispatcher::try_take_back_followers(MemberIndex to, const VisitRequest& request) {
-  for (const Route::Sent* sent = sent_to(to, request.later); sent != nullptr;
-       sent = sent_to(to, sent->request->later)) {
-    Receipt& receipt = routes_[to]->ring.receipt(sent->number);
-    receipt.try_claim(sent->number, VisitStage::kTakenBack);
-    const VisitStage stage = receipt.stage(sent->number);
+bool Dispatcher::try_take_back_followers(Route& route, const VisitRequest& request) {
+  for (const Route::Sent* sent = sent_on(route, request.later); sent != nullptr;
+       sent = sent_on(route, sent->request->later)) {
+    route.try_take_back(sent->number);
+    const VisitStage stage = route.ring.receipt(sent->number).stage(sent->number);
     FARHEAP_CHECK(stage < VisitStage::kVisited);
     if (stage <= VisitStage::kRunning) return false;
   }
@@ -277,8 +301,7 @@ void Dispatcher::end(Route& route, Route::Sent& sent, bool tries_again) {
     request.batch->note_error(*std::unique_ptr<std::exception_ptr>(error));
     settled_.finish(request, VisitOutcome::kFailed);
   } else if (stage == VisitStage::kTakenBack && tries_again && request.earlier == nullptr) {
-    queues_[own_].push_back(&request);
-    queued_for_ |= only_bit(own_);
+    kept_.push_back(&request);
   } else {
     settled_.give_up(request);
   }

@@ -10,7 +10,7 @@
 namespace farheap::runtime {
 
 struct Errand {
-  bool has_long_key() const { return key_bytes > VisitLine::kShortKeyBytes; }
+  bool has_long_key() const { return key_bytes > kShortKeyBytes; }
   /// A long one's bytes may be read only while the visit is claimed.
   std::string_view key() const {
     const char* const bytes = has_long_key()

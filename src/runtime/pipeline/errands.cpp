@@ -20,8 +20,6 @@
 namespace farheap::runtime {
 namespace {
 
-// From one sender, so that a turn stays short.
-constexpr std::uint32_t kMostLinesCollected = 32;
 // Loads that are started together overlap their page walks too, which locked instructions prevent.
 constexpr std::size_t kObjectsLoadedTogether = 64;
 // That is only their first lines. Some processors drop prefetches once about twenty are under way,
@@ -44,49 +42,52 @@ Errands::Errands(CoreSpace& space, const Circle::Membership& membership,
       calls_(calls),
       pins_(PinTable::make(thread)) {}
 
-void Errands::collect() {
-  for_each_bit(circle_.senders_to(own_),
-               [this](std::size_t from) { collect_from(static_cast<MemberIndex>(from)); });
-  if (!unhashed_.empty()) find_other_hashes();
+Errands::~Errands() {
+  send_outcomes();
+  for (const Inlet& inlet : inlets_) {
+    if (inlet.ring != nullptr) inlet.ring->outcomes_told = inlet.outcomes_told;
+  }
 }
 
-[[gnu::flatten]] void Errands::collect_from(MemberIndex from) {
-  VisitRing& ring = circle_.ring(from, own_);
-  const VisitNumber first = ring.last_taken.load(std::memory_order_relaxed);
-  VisitNumber number = first;
-  ring.visits.read(kMostLinesCollected, [&](const VisitLine& line, std::uint32_t place) {
-    const VisitLine::Shape shape = line.shapes[place];
-    number += (shape.number - number) % VisitLine::kNumbers;
+void Errands::open_inlets(std::uint64_t senders) {
+  for_each_bit(senders & ~std::exchange(senders_, senders), [this](std::size_t from) {
+    VisitRing& ring = circle_.ring(static_cast<MemberIndex>(from), own_);
+    inlets_[from] = {&ring, ring.last_taken.load(std::memory_order_relaxed), ring.outcomes_told};
+  });
+}
+
+void Errands::collect() {
+  if (const std::uint64_t senders = circle_.senders_to(own_); senders != senders_) [[unlikely]]
+    open_inlets(senders);
+  const std::size_t known = ready_.size();
+  for_each_bit(senders_,
+               [this](std::size_t from) { collect_from(static_cast<MemberIndex>(from)); });
+  // In a loop of their own, more of their page walks overlap.
+  for (const Errand& errand : std::span(ready_).subspan(known)) index_.prefetch(errand.hash);
+}
+
+[[gnu::flatten]] inline void Errands::collect_from(MemberIndex from) {
+  Inlet& inlet = inlets_[from];
+  VisitRing& ring = *inlet.ring;
+  const auto take = [&](std::uint64_t position, std::uint64_t word, const VisitBody& body) {
+    const VisitNumber number = inlet.last_taken = position + 1;
+    if (word == VisitLabel::kBlank) [[unlikely]]
+      return;
+    const VisitLabel label = VisitLabel::of(word);
     Errand& errand = ready_.emplace_back();
     errand.receipt = &ring.receipt(number);
     errand.number = number;
-    errand.key_word = line.keys[place];
-    errand.note = line.notes[place];
-    errand.key_bytes = shape.key_bytes;
-    errand.after = shape.after;
-    errand.writes = shape.writes != 0;
+    errand.key_word = body.key_word;
+    errand.note = body.note;
+    errand.hash = body.hash;
+    errand.key_bytes = label.key_bytes;
+    errand.after = label.after;
+    errand.writes = label.writes;
     errand.from = from;
     prefetch_for_write(errand.receipt);
-    if (errand.key_bytes == VisitLine::kShortKeyBytes) [[likely]] {
-      errand.hash = space_.hash({errand.key().data(), VisitLine::kShortKeyBytes});
-      index_.prefetch(errand.hash);
-    } else {
-      prefetch_for_read(errand.key().data());
-      unhashed_.push_back(ready_.size() - 1);
-    }
-  });
-  if (number != first) ring.last_taken.store(number, std::memory_order_release);
-}
-
-void Errands::find_other_hashes() {
-  for (const std::size_t place : unhashed_) {
-    Errand& errand = ready_[place];
-    if (errand.has_long_key() && !errand.try_claim()) continue;
-    errand.hash = space_.hash(errand.key());
-    if (errand.has_long_key()) errand.let_go();
-    index_.prefetch(errand.hash);
-  }
-  unhashed_.clear();
+    if (errand.has_long_key()) prefetch_for_read(errand.key().data());
+  };
+  ring.last_taken.store(ring.visits.read(inlet.last_taken, take), std::memory_order_release);
 }
 
 [[gnu::always_inline]] inline void Errands::hint(const Errand& errand) const {
@@ -95,43 +96,23 @@ void Errands::find_other_hashes() {
 }
 
 void Errands::expect_more() const {
-  for_each_bit(circle_.senders_to(own_), [this](std::size_t from) {
-    circle_.ring(static_cast<MemberIndex>(from), own_).visits.expect_to_read();
+  for_each_bit(senders_, [this](std::size_t from) {
+    inlets_[from].ring->visits.expect_to_read(inlets_[from].last_taken);
   });
 }
 
 [[gnu::always_inline]] inline void Errands::end(const Errand& errand, VisitStage stage) {
   errand.receipt->release(errand.number, stage, errand.note);
-  const OutcomeLine::Label label{static_cast<std::uint16_t>(errand.number % OutcomeLine::kNumbers),
-                                 static_cast<std::uint16_t>(stage == VisitStage::kVisited)};
-  outcomes_[errand.from].emplace_back(errand.note, label);
-  outcomes_for_ |= only_bit(errand.from);
+  const OutcomeLabel label{errand.number, stage == VisitStage::kVisited};
+  outcomes_.emplace_back(inlets_[errand.from], label.word(), errand.note);
 }
 
-// What a full queue has no room for waits. For a sender that does not read, the receipts must do.
+// They go together, because a locked instruction would wait for each one's line.
 void Errands::send_outcomes() {
-  const auto queue_to = [this](std::size_t member) -> auto& {
-    return circle_.ring(static_cast<MemberIndex>(member), own_).outcomes;
-  };
-  for_each_bit(outcomes_for_,
-               [&](std::size_t to) { queue_to(to).expect_to_write(outcomes_[to].size()); });
-  for_each_bit(std::exchange(outcomes_for_, 0), [&](std::size_t to) {
-    auto& queue = queue_to(to);
-    std::vector<Outcome>& outcomes = outcomes_[to];
-    OutcomeLine* line = nullptr;
-    auto next = outcomes.begin();
-    while (next != outcomes.end() && (line = queue.next_free()) != nullptr) {
-      std::uint32_t count = 0;
-      for (; count < OutcomeLine::kItems && next != outcomes.end(); ++count, ++next) {
-        line->labels[count] = next->label;
-        line->notes[count] = next->note;
-      }
-      queue.publish(count);
-    }
-    outcomes.erase(outcomes.begin(), outcomes.size() > kVisitPlaces ? outcomes.end() : next);
-    if (!outcomes.empty()) [[unlikely]]
-      outcomes_for_ |= only_bit(to);
-  });
+  for (const Outcome& each : outcomes_) each.inlet->ring->outcomes.expect_to_write(each.position);
+  for (const Outcome& each : outcomes_)
+    each.inlet->ring->outcomes.write(each.position, each.label, each.note);
+  outcomes_.clear();
 }
 
 std::size_t Errands::sort_out() {
@@ -156,10 +137,7 @@ std::size_t Errands::sort_out() {
 }
 
 bool Errands::serve(const Turn& turn) {
-  if (ready_.empty() && !parked_.has_readings()) {
-    if (outcomes_for_ != 0) send_outcomes();
-    return false;
-  }
+  if (ready_.empty() && !parked_.has_readings()) return false;
   const auto abandon_running = [this] {
     ParkedVisits::Reading* const reading = parked_.reading();
     if (reading != nullptr) parked_.end_reading();
@@ -271,8 +249,8 @@ template <bool kWrites>
 // With the usual length known, comparing comes to a few instructions.
 [[gnu::always_inline]] inline bool Errands::is_entry_of(const Errand& errand,
                                                         const Entry& entry) const {
-  if (errand.key_bytes != VisitLine::kShortKeyBytes) return entry.is(space_.index(), errand.key());
-  return entry.is(space_.index(), {errand.key().data(), VisitLine::kShortKeyBytes});
+  if (errand.key_bytes != kShortKeyBytes) return entry.is(space_.index(), errand.key());
+  return entry.is(space_.index(), {errand.key().data(), kShortKeyBytes});
 }
 
 [[gnu::noinline]] Entry* Errands::find_again(Errand& errand, const Turn& turn) {

@@ -4,6 +4,7 @@
 // is put off until its object is there and free, or goes back to its sender.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -32,6 +33,7 @@ class Errands {
           ThreadHazards& thread);
   Errands(const Errands&) = delete;
   Errands& operator=(const Errands&) = delete;
+  ~Errands();
 
   /// Takes in what has been sent, and starts to load its buckets.
   void collect();
@@ -43,12 +45,23 @@ class Errands {
   void expect_more() const;
 
  private:
+  /// This end of a sender's ring.
+  struct Inlet {
+    VisitRing* ring = nullptr;
+    VisitNumber last_taken = 0;
+    std::uint64_t outcomes_told = 0;
+  };
   struct Outcome {
-    Outcome(std::uint64_t its_note, OutcomeLine::Label its_label)
-        : note(its_note), label(its_label) {}
+    Outcome(Inlet& its_inlet, std::uint64_t its_label, std::uint64_t its_note)
+        : inlet(&its_inlet),
+          position(its_inlet.outcomes_told++),
+          label(its_label),
+          note(its_note) {}
 
+    const Inlet* inlet;
+    std::uint64_t position;
+    std::uint64_t label;
     std::uint64_t note;
-    OutcomeLine::Label label;
   };
   struct Found {
     Errand* errand;
@@ -56,8 +69,8 @@ class Errands {
     std::uint64_t content;
   };
 
+  void open_inlets(std::uint64_t senders);
   void collect_from(MemberIndex from);
-  void find_other_hashes();
   /// Lets the visitor start to load its own data.
   void hint(const Errand& errand) const;
   /// Fills `hits_` and `misses_`, and returns how many hit.
@@ -97,11 +110,11 @@ class Errands {
   ParkedVisits parked_{space_};
   std::vector<Found> hits_;
   std::vector<Errand*> misses_;
-  /// The places in `ready_` of those whose keys are not of the usual length.
-  std::vector<std::size_t> unhashed_;
-  std::array<std::vector<Outcome>, Circle::kMostMembers> outcomes_;
-  /// A bit for each member that has some.
-  std::uint64_t outcomes_for_ = 0;
+  /// A bit for each member whose inlet is open.
+  std::uint64_t senders_ = 0;
+  std::array<Inlet, Circle::kMostMembers> inlets_;
+  /// Those that are not yet sent.
+  std::vector<Outcome> outcomes_;
   std::string old_value_;
   /// The last hit whose visitor was called.
   Errand* running_ = nullptr;

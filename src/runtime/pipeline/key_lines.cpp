@@ -19,6 +19,21 @@ void KeyLines::grow(std::size_t places) {
   }
 }
 
+[[gnu::noinline]] void KeyLines::leave_from_anywhere(Place& place) {
+  if (place.stage == Place::Stage::kWaiting) stop_waiting(place);
+  Place* const earlier = place.earlier;
+  if (earlier != nullptr) earlier->later = place.later;
+  if (place.later != nullptr) {
+    place.later->earlier = earlier;
+    if (earlier == nullptr && place.later->stage == Place::Stage::kWaiting) wake(*place.later);
+  } else if (earlier != nullptr) {
+    earlier->next_line = place.next_line;
+    link_to(place.line) = earlier;
+  } else {
+    link_to(place.line) = place.next_line;
+  }
+}
+
 void KeyLines::wait(Place& place) {
   FARHEAP_CHECK(place.earlier != nullptr && place.stage == Place::Stage::kFree);
   place.stage = Place::Stage::kWaiting;

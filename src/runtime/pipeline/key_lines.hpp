@@ -11,8 +11,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 #include <vector>
 
+#include "base/branch_free.hpp"
 #include "farheap/detail/pipeline_core.hpp"
 
 namespace farheap::runtime {
@@ -44,38 +46,32 @@ class KeyLines {
     if ((places_ + calls) * kBucketsPerPlace > buckets_.size()) [[unlikely]]
       grow(places_ + calls);
   }
+  // Whether a key has another call in line cannot be predicted. So in these two a place stands in
+  // for its missing neighbour.
   void enter(Place& place, std::uint64_t line, LineStarter& starter) {
-    Place*& link = link_to(line);
-    Place* const last = link;
     place.line = line;
-    place.earlier = last;
-    place.later = nullptr;
     place.next_line = nullptr;
+    Place** link = &bucket_of(line);
+    if (or_else(*link, place).line != line) [[unlikely]]
+      link = &link_to(line);
+    place.earlier = *link;
+    Place& last = or_else(std::exchange(*link, &place), place);
+    last.later = &place;
+    place.later = nullptr;
+    place.next_line = last.next_line;
     place.starter = &starter;
     place.stage = Place::Stage::kFree;
-    if (last != nullptr) {
-      last->later = &place;
-      place.next_line = last->next_line;
-    }
-    link = &place;
     ++places_;
   }
   void leave(Place& place) {
     --places_;
-    if (place.stage == Place::Stage::kWaiting) [[unlikely]]
-      stop_waiting(place);
-    Place* const earlier = place.earlier;
-    if (earlier != nullptr) earlier->later = place.later;
-    if (place.later != nullptr) {
-      place.later->earlier = earlier;
-      if (earlier == nullptr && place.later->stage == Place::Stage::kWaiting) wake(*place.later);
-    } else if (earlier != nullptr) {
-      earlier->next_line = place.next_line;
-      link_to(place.line) = earlier;
-    } else {
-      link_to(place.line) = place.next_line;
-    }
+    Place*& link = bucket_of(place.line);
+    if (place.earlier != nullptr || any_waits() || link->line != place.line) [[unlikely]]
+      return leave_from_anywhere(place);
+    or_else(place.later, place).earlier = nullptr;
+    link = choose(place.later != nullptr, link, place.next_line);
   }
+  bool any_waits() const { return waiting_ != 0; }
   bool has_line(std::uint64_t line) { return link_to(line) != nullptr; }
 
   /// For a call that is not the first.
@@ -94,12 +90,14 @@ class KeyLines {
   /// So that a lookup seldom meets another line.
   static constexpr std::size_t kBucketsPerPlace = 4;
 
+  Place*& bucket_of(std::uint64_t line) { return buckets_[line & (buckets_.size() - 1)]; }
   /// What points to the line's last place, or is null.
   Place*& link_to(std::uint64_t line) {
-    Place** link = &buckets_[line & (buckets_.size() - 1)];
+    Place** link = &bucket_of(line);
     while (*link != nullptr && (*link)->line != line) link = &(*link)->next_line;
     return *link;
   }
+  void leave_from_anywhere(Place& place);
   void grow(std::size_t places);
   void wake(Place& place);
 

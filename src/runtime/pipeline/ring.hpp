@@ -1,7 +1,7 @@
 // Carries visits from one pipeline to another, and their outcomes back.
 //
-// Moving a cache line between cores can cost more than a whole visit, so each line is written once
-// by one side and then read by the other.
+// Moving a cache line between cores can cost more than a whole visit, so each line is written by
+// one side and read by the other.
 //
 // The truth about a visit is its receipt, which stays in the receiver's cache unless the sender
 // loses patience. The receiver must claim that before it runs the visit or reads its key, and the
@@ -11,6 +11,10 @@
 // A visit may name an earlier one of its key on the same ring. The receiver runs it only once that
 // one's receipt says that it was made, or has passed to a later visit. So the sender gives up the
 // place of a visit that was not made only after it has taken back all that follow it.
+//
+// Each visit that is not taken back has exactly one outcome, and the sender sends it only if there
+// will be a slot for that. An outcome also proves that its visit's slot, and all before it, are
+// free.
 #pragma once
 
 #include <array>
@@ -20,7 +24,7 @@
 
 #include "base/spin_lock.hpp"
 #include "farheap/object_space.hpp"
-#include "runtime/pipeline/line_queue.hpp"
+#include "runtime/pipeline/slot_queue.hpp"
 
 namespace farheap::runtime {
 
@@ -37,7 +41,7 @@ enum class VisitStage : std::uint8_t {
   kThrew,
 };
 
-/// Visits are numbered upward, skipping the numbers whose places are still in use.
+/// Visits are numbered from one, by their slots. A slot whose place is still in use is left blank.
 using VisitNumber = std::uint64_t;
 inline constexpr std::size_t kVisitPlaces = 512;
 
@@ -77,54 +81,62 @@ class Receipt {
   std::atomic<std::uint64_t> note_{0};
 };
 
-struct alignas(kCacheLineBytes) VisitLine {
-  static constexpr std::uint32_t kItems = 3;
-  /// A longer key's place has its address.
-  static constexpr std::size_t kShortKeyBytes = sizeof(std::uint64_t);
-  struct Shape {
-    /// Modulo `kNumbers`.
-    std::uint32_t number : 11;
-    std::uint32_t key_bytes : 11;
-    /// How far back the visit is that this one follows, or zero.
-    std::uint32_t after : 9;
-    std::uint32_t writes : 1;
-  };
-  static constexpr VisitNumber kNumbers = 1U << 11;
-  static_assert(kMaxKeyBytes < 1U << 11 && kVisitPlaces <= 1U << 9);
+/// The longest key that travels with its visit. A longer one's word has its address.
+inline constexpr std::size_t kShortKeyBytes = sizeof(std::uint64_t);
 
-  std::atomic<std::uint32_t> header{0};
-  std::array<Shape, kItems> shapes{};
-  std::array<std::uint64_t, kItems> keys{};
-  std::array<std::uint64_t, kItems> notes{};
+struct VisitBody {
+  std::uint64_t key_word;
+  std::uint64_t note;
+  std::uint64_t hash;
 };
 
-/// It tells of visits that have ended. Only one that ended in the usual way needs no look at its
-/// receipt.
-struct alignas(kCacheLineBytes) OutcomeLine {
-  static constexpr std::uint32_t kItems = 6;
-  static constexpr VisitNumber kNumbers = 1U << 15;
-  struct Label {
-    /// Modulo `kNumbers`.
-    std::uint16_t number : 15;
-    std::uint16_t was_visited : 1;
-  };
+struct VisitLabel {
+  static constexpr std::uint64_t kBlank = ~std::uint64_t{0} / 2;
+  static_assert(kMaxKeyBytes <= UINT16_MAX && kVisitPlaces <= UINT16_MAX);
 
-  std::atomic<std::uint32_t> header{0};
-  std::array<Label, kItems> labels{};
-  std::array<std::uint64_t, kItems> notes{};
+  static VisitLabel of(std::uint64_t word) {
+    return {static_cast<std::uint16_t>(word), static_cast<std::uint16_t>(word >> 16),
+            word >> 32 != 0};
+  }
+  std::uint64_t word() const {
+    return key_bytes | std::uint64_t{after} << 16 | static_cast<std::uint64_t>(writes) << 32;
+  }
+
+  std::uint16_t key_bytes;
+  /// How far back the visit is that this one follows, or zero.
+  std::uint16_t after;
+  bool writes;
+};
+
+/// Only a visit that ended in the usual way needs no look at its receipt.
+struct OutcomeLabel {
+  static OutcomeLabel of(std::uint64_t word) { return {word / 2, word % 2 != 0}; }
+  std::uint64_t word() const { return (number * 2) + static_cast<std::uint64_t>(was_visited); }
+
+  VisitNumber number;
+  bool was_visited;
 };
 
 struct VisitRing {
+  /// Where the sender stands. It works on a copy, and leaves this to the next in its place.
+  struct Sending {
+    VisitNumber last_sent = 0;
+    std::uint64_t outcomes_heard = 0;
+    /// The slots that were blank, and the visits that were taken back.
+    std::uint64_t without_outcome = 0;
+  };
+
   Receipt& receipt(VisitNumber number) { return receipts[number % kVisitPlaces]; }
 
-  LineQueue<VisitLine, 64> visits;
-  LineQueue<OutcomeLine, 32> outcomes;
+  SlotQueue<VisitBody, 128> visits;
+  /// The body is the note.
+  SlotQueue<std::uint64_t, kVisitPlaces> outcomes;
   std::array<Receipt, kVisitPlaces> receipts;
-  /// The sender's own.
-  alignas(2 * kCacheLineBytes) VisitNumber last_sent = 0;
-  VisitNumber known_taken = 0;
-  /// The sender stays near this, so that a number's low bits are enough.
-  alignas(2 * kCacheLineBytes) std::atomic<VisitNumber> last_taken{0};
+  /// The sender reads this only when no outcomes come.
+  std::atomic<VisitNumber> last_taken{0};
+  /// The receiver leaves this to the next in its place.
+  std::uint64_t outcomes_told = 0;
+  Sending sending;
 };
 
 }  // namespace farheap::runtime
