@@ -73,9 +73,11 @@ TEST(GeneratorTest, ArrivalsArePoisson) {
   double total = 0;
   double squares = 0;
   Duration gap = arrivals.draw_gap(random);
+  Instant seen;
   for (int window = 1; window <= kWindows; ++window) {
     double count = 0;
-    for (; arrivals.take(Instant(window * kWindow), gap); ++count) gap = arrivals.draw_gap(random);
+    for (; arrivals.take(Instant(window * kWindow), gap, seen); ++count)
+      gap = arrivals.draw_gap(random);
     total += count;
     squares += count * count;
   }
@@ -88,7 +90,8 @@ TEST(GeneratorTest, BurstsKeepTheMeanRate) {
   Random random(1);
   const auto count_until = [&](int ms) {
     double count = 0;
-    while (arrivals.take(Instant(std::chrono::milliseconds(ms)), arrivals.draw_gap(random)))
+    Instant seen;  // It is out of date.
+    while (arrivals.take(Instant(std::chrono::milliseconds(ms)), arrivals.draw_gap(random), seen))
       ++count;
     return count;
   };

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <optional>
+#include <utility>
 
 #include "base/clock.hpp"
 #include "harness/random.hpp"
@@ -25,11 +26,13 @@ class Arrivals {
         std::chrono::duration<double>(random.exponential(mean_gap_s_)));
   }
   Instant next() const { return next_.load(std::memory_order_relaxed); }
-  /// The intended start of the next arrival, if that is before `until`.
-  std::optional<Instant> take(Instant until, Duration gap) {
-    for (Instant due = next(); due < until;) {
-      if (next_.compare_exchange_weak(due, due + gap_at(due, gap), std::memory_order_relaxed))
-        return due;
+  /// The intended start of the next arrival, if that is before `until`. `seen` is what the caller
+  /// last knew of `next()`, which saves it trips to the other threads' cache line.
+  std::optional<Instant> take(Instant until, Duration gap, Instant& seen) {
+    while (seen < until) {
+      const Instant after = seen + gap_at(seen, gap);
+      if (next_.compare_exchange_weak(seen, after, std::memory_order_relaxed))
+        return std::exchange(seen, after);
     }
     return std::nullopt;
   }

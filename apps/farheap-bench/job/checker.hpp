@@ -13,6 +13,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/branch_free.hpp"
 #include "base/spin_lock.hpp"
 #include "harness/random.hpp"
 #include "job/content.hpp"
@@ -43,7 +44,8 @@ class Checker {
 
   void prefetch(std::uint64_t rank, bool for_write = false) const {
     const Version* version = &versions_[slot_of(rank)];
-    for_write ? prefetch_for_write(version) : prefetch_for_read(version);
+    prefetch_for_write(choose<const void*>(for_write, version, &version));
+    prefetch_for_read(version);
   }
   /// Call these two while the store's guard is held. Any number of threads may.
   void read(std::uint64_t rank, std::uint64_t key, std::string_view value) {

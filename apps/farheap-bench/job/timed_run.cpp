@@ -157,7 +157,8 @@ class alignas(64) QueryThread {
   }
 
   bool over(Instant now) {
-    const Instant next = open_loop() ? stage_.arrivals.next() : now;
+    if (open_loop() && now - next_seen_ > stage_.plan.patience) next_seen_ = stage_.arrivals.next();
+    const Instant next = open_loop() ? next_seen_ : now;
     if (now - next > stage_.plan.patience) stage_.given_up = true;
     return (stage_.plan.drains ? next : now) >= stage_.end.load(std::memory_order_relaxed) ||
            stage_.given_up.load(std::memory_order_relaxed);
@@ -168,7 +169,7 @@ class alignas(64) QueryThread {
     due_ = admitted_ = now;
     if (!open_loop()) return true;
     const Instant end = stage_.end.load(std::memory_order_relaxed);
-    const std::optional<Instant> due = stage_.arrivals.take(std::min(now, end), gap_);
+    const std::optional<Instant> due = stage_.arrivals.take(std::min(now, end), gap_, next_seen_);
     if (!due) return false;
     due_ = *due;
     gap_ = stage_.arrivals.draw_gap(random_);
@@ -198,6 +199,7 @@ class alignas(64) QueryThread {
   Stage& stage_;
   Random random_;
   Duration gap_{};
+  Instant next_seen_ = stage_.arrivals.next();
   Instant due_;
   Instant admitted_;
   std::exception_ptr failure_;

@@ -36,6 +36,16 @@ std::uint64_t Zipf::kept_share(const Band& band, std::uint64_t offset) const {
   return to_share(std::pow(first / (first + static_cast<double>(offset)), exponent_));
 }
 
+// The share lies between the first two partial sums of its Taylor series, which nearly always
+// decide.
+bool Zipf::keeps(const Band& band, std::uint64_t offset, std::uint64_t trial) const {
+  const double step = static_cast<double>(offset) / static_cast<double>(band.first + 1);
+  const double excess = (static_cast<double>(trial >> 11) * 0x1p-53) - (1 - (exponent_ * step));
+  if (excess < 0) return true;
+  return excess < exponent_ * (exponent_ + 1) / 2 * step * step &&
+         trial <= kept_share(band, offset);
+}
+
 // Vose's method: each light column is topped up from a heavy one.
 void Zipf::fill_aliases(std::vector<double> weights) {
   const double mean =

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/branch_free.hpp"
 #include "harness/random.hpp"
 
 namespace farheap::bench {
@@ -21,7 +22,7 @@ class Zipf {
     while (true) {
       const auto [column, coin] = random.split(bands_.size());
       const Band& own = bands_[column];
-      const Band& band = bands_[coin < own.own_share ? column : own.alias];
+      const Band& band = bands_[choose<std::uint64_t>(coin < own.own_share, column, own.alias)];
       const auto [offset, trial] = random.split(band.width);
       if (trial <= band.sure_share || keeps(band, offset, trial)) return band.first + offset;
     }
@@ -37,9 +38,7 @@ class Zipf {
   };
 
   std::uint64_t kept_share(const Band& band, std::uint64_t offset) const;
-  bool keeps(const Band& band, std::uint64_t offset, std::uint64_t trial) const {
-    return trial <= kept_share(band, offset);
-  }
+  bool keeps(const Band& band, std::uint64_t offset, std::uint64_t trial) const;
   void fill_aliases(std::vector<double> weights);
 
   double exponent_;
