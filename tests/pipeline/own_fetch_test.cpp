@@ -57,12 +57,17 @@ class ColdReader {
     pipeline_.wait();
     return last_;
   }
-  /// Starts a visit to a new remote object, and returns its key. The first turn sends its read.
-  std::uint64_t start_cold() {
+  /// Returns the key of a new remote object.
+  std::uint64_t make_cold() {
     const std::uint64_t key = keys_++;
     map.put(key, {key});
     map.ref(key).evict();
     make_objects_pass();
+    return key;
+  }
+  /// Starts a visit to one. The first turn sends its read.
+  std::uint64_t start_cold() {
+    const std::uint64_t key = make_cold();
     start(key);
     return key;
   }
@@ -211,6 +216,43 @@ TEST_F(OwnFetchTest, APipelineThatStopsPollingKeepsNobodyFromItsObject) {
   const std::uint64_t key = reader.start_own_fetch();
   reader.map.update(key, [](Sheet& sheet) { ++sheet.number; });
   EXPECT_EQ(reader.finish().note, key + 1);
+}
+
+/// A read brings back how many updates have run.
+struct CountUpdates {
+  using Note = int;
+  void read(std::uint64_t key, const Sheet& /*sheet*/, Note& note) const {
+    // The turn's replies come meanwhile.
+    if (key == 0) std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    note = *updates;
+  }
+  void update(std::uint64_t /*key*/, Sheet& /*sheet*/, Note& /*note*/) const { ++*updates; }
+
+  int* updates = nullptr;
+};
+
+// The update loses its object after every turn, until it goes back to its sender unmade. One of the
+// reads gets its own reply in just that turn.
+TEST_F(OwnFetchTest, AReadOnItsReplyDoesNotOvertakeAnUpdate) {
+  using Counting = Pipeline<std::uint64_t, Sheet, CountUpdates>;
+  constexpr int kMostTurns = 8;
+  ColdReader reader(heap());
+  int updates = 0;
+  Counting pipeline(reader.map, {&updates});
+  for (int attempt = 0; attempt < 5 * kMostTurns; ++attempt) {
+    const std::uint64_t key = reader.make_cold();
+    const std::array<Counting::Visit, 3> visits{{{.key = key, .writes = true}, {key}, {0}}};
+    pipeline.start(std::span(visits).first(1), [](auto, const auto&) {});
+    for (int turn = 0; turn <= attempt % kMostTurns; ++turn) {
+      pipeline.poll();
+      reader.map.put(key, {}, Access::kOnce);
+      reader.map.ref(key).evict();
+    }
+    reader.map.put(0, {});
+    pipeline.start(std::span(visits).last(2),
+                   [=](auto done, const auto&) { EXPECT_EQ(done[0].note, attempt + 1); });
+    pipeline.wait();
+  }
 }
 
 TEST_F(OwnFetchTest, WritersWaitForTheVisitor) {
