@@ -82,9 +82,9 @@ TEST_F(PublishedCopy, AReadOnlyKeyIsRefusedEveryRequestButAReaders) {
   const auto try_kind = [&]<class Kind>(const Kind& request) {
     const auto is_one_of = []<class... Any>(Any...) { return (std::is_same_v<Kind, Any> || ...); };
     if (!is_one_of(Ping{})) {
-      EXPECT_NE(stranger.status_of(request), kOk) << typeid(Kind).name();
+      EXPECT_NE(stranger.status_of(request), DataStatus::kOk) << typeid(Kind).name();
     }
-    EXPECT_EQ(reader.status_of(request) != kDenied,
+    EXPECT_EQ(reader.status_of(request) != DataStatus::kDenied,
               is_one_of(Read{}, Scan{}, Count{}, CallAgent{}, Mend{}, Ping{}, UrgentPing{}))
         << typeid(Kind).name();
   };
