@@ -43,7 +43,10 @@ class ReaderRate : public Scenario {
 
   Report measure(const Mix& mix) const {
     const Bookkeeping bookkeeping(rig_.data_bytes);
+    // Each job leaves the process on the one core that its threads do not take.
+    const Cpus cpus = allowed_cpus();
     for (const bool publishes : {true, false}) {
+      pin_process(cpus);
       FarheapStore store;
       Job(store, bookkeeping.versions()).load();
       if (publishes) store.heap().publish("table");
@@ -56,13 +59,17 @@ class ReaderRate : public Scenario {
     // The order is owner, reader, reader, owner and so on, so that a drift favours neither.
     for (unsigned turn = 0; turn < 2 * rounds_; ++turn) {
       const bool is_reader = (turn + 1) / 2 % 2 == 1;
+      pin_process(cpus);
       FarheapStore store(is_reader ? Heap::open_published("table") : Heap::open("main-job"));
       Job job(store, bookkeeping.versions());
       job.warm_up(mix, 2 * rig_.cap_bytes);
       const RunResult result = job.run(mix, {.length = length_});
       const char* const role = is_reader ? "reader" : "owner";
       note(fmt::format("{}: {}", role, result.summary()));
-      runs.push_back(Report().set("role", role).merge(result.report(false)));
+      runs.push_back(Report()
+                         .set("role", role)
+                         .set("threads", job.crew().threads)
+                         .merge(result.report(false)));
       (is_reader ? reader_rates : owner_rates).push_back(result.accesses_per_s());
       wrong += job.checker().wrong();
     }
