@@ -161,6 +161,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has {{ $value | humanize1024 }}B left."
 
+      - alert: FarheapMemoryShort
+        expr: farheap_server_flash_preferred_objects > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves reads from flash, for want of memory."
+
+      - alert: FarheapFlashErrors
+        expr: increase(farheap_server_flash_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The flash drive of {{ $labels.instance }} is failing."
+
       - alert: FarheapHeapsNotOnDisk
         expr: >-
           max(farheap_pool_heaps - farheap_pool_heaps_on_disk) > 0

@@ -112,6 +112,8 @@ int run_command(int argc, char** argv) {
   app.add_flag("--all-scenarios", options.all_scenarios,
                "Also play handovers, clones and an operator's mistakes");
   app.add_flag("--disk", options.disk, "Give the servers disks, and make every kill a power cut");
+  app.add_flag("--flash", options.flash, "Spill every value to flash that fails and stalls");
+  add_size(app, "--flash-file-size", options.flash_file_bytes, "Such as 1MiB, to keep it full");
   app.add_flag("--lose-two", options.lose_two, "End by killing two servers at once")
       ->excludes("--disk");
 

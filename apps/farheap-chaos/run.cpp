@@ -12,6 +12,7 @@
 #include "faults/readership.hpp"
 #include "faults/scenarios.hpp"
 #include "server/disk/data_dir.hpp"
+#include "server/store/lane_flash.hpp"
 #include "server/store/memory_plan.hpp"
 
 namespace farheap::chaos {
@@ -129,15 +130,17 @@ void run_with_faults(const RunOptions& options, Report& report) {
                 options.server_memory_bytes != 0
                     ? options.server_memory_bytes
                     : server::MemoryPlan::of(capacity_bytes, kWorkers).bound_bytes +
-                          (options.disk ? server::kDiskBufferBytes : 0),
+                          (options.disk ? server::kDiskBufferBytes : 0) +
+                          (options.flash ? kWorkers * server::kFlashBufferBytes : 0),
                 report);
   const absl::Cleanup note_peak = [&] {
     for (std::size_t i = 0; groups && i < options.servers; ++i)
       report.server_peak_bytes = std::max(report.server_peak_bytes, groups->peak_bytes(i));
   };
   append_episode(folder, {.may_fill = may_fill, .is_whole_log = true});
-  const cluster::ServerOptions server{
+  cluster::ServerOptions server{
       .capacity_bytes = capacity_bytes, .workers = kWorkers, .disk = options.disk};
+  if (options.flash) server.spill_everything(/*fault_percent=*/2, options.flash_file_bytes);
   Network network(folder / "network-rules");
   cluster::LocalCluster pool(
       {.etcd_members = 3,

@@ -29,6 +29,9 @@ struct RunOptions {
   std::size_t racks = 0;
   bool all_scenarios = false;
   bool disk = false;
+  /// Every value spills, to flash that fails and stalls.
+  bool flash = false;
+  std::uint64_t flash_file_bytes = 0;  // Zero: as much as the capacity needs.
 };
 
 /// Starts a pool and clients, and plays episodes of faults on them. Reports what it sees itself:

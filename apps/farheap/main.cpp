@@ -182,12 +182,20 @@ class Program {
     node.add_option("--data-dir", server_.data_dir,
                     "The folder that keeps its shards across a restart");
     node.add_flag("--init", initialises_, "Prepare an empty --data-dir for a new server, and exit");
+    node.add_option("--flash-file", server_.flash_file,
+                    "A scratch file, of three times --capacity, for what does not fit in memory");
+    add_size(node, "--memory", server_.memory_bytes,
+             "With --flash-file, how much of the capacity is in memory (default: what fits)");
     node.add_option("--workers", server_.workers, "Threads that serve")->check(CLI::Range(1, 256));
     node.add_option("--failure-domain", server_.failure_domain,
                     "Its rack or zone (default: its host)");
     node.add_option("--metrics-listen", server_.metrics_listen, "Where Prometheus scrapes it");
     node.add_option("--plugin", server_.plugins, "A library of agents to load")->default_str("");
     node.add_option("--faults", server_.faults, "Network faults to inject, for tests");
+    server::ServerOptions::FlashTrial& trial = server_.flash_trial;
+    node.add_flag("--flash-spill-all", trial.spills_everything)->group("");
+    node.add_option("--flash-fault-percent", trial.fault_percent)->group("");
+    add_size(node, "--flash-file-size", trial.file_bytes, "")->group("");
 
     CLI::App& drain = operator_command(node, "drain", "Move every shard off a server",
                                        [this] { return drain_server(access_, drain_); });
@@ -254,6 +262,10 @@ class Program {
     up.add_flag("!--no-etcd-tls", cluster_.etcd_tls, "Reach etcd without TLS or certificates");
     up.add_flag("--disk", cluster_.server.disk,
                 "Give each server a disk, so that the pool can be started again");
+    up.add_flag("--flash", cluster_.server.flash,
+                "Give each server a flash file, and memory for 60% of its capacity");
+    add_size(up, "--memory", cluster_.server.memory_bytes, "Another size for that memory")
+        ->needs("--flash");
     up.add_flag("--metrics", cluster_.metrics, "Serve metrics, and write a Prometheus target list");
     up.add_flag("--foreground", foreground_, "Stay, and stop the pool on an interrupt");
     CLI::App& down =

@@ -101,6 +101,20 @@ std::string heaps_of(const Json& status) {
                      text_of(status["heaps"]), text_of(status["heaps_on_disk"]));
 }
 
+/// Empty if no server has flash.
+std::string describe_flash(const Json& status) {
+  Table table{{"SERVER", "IN MEMORY", "OF", "ON FLASH", "SLOW OBJECTS", "FLASH READS", "WRITTEN"}};
+  for (const Json& server : status["servers"]) {
+    const Json flash = server.value("flash", Json());
+    if (flash.is_null()) continue;
+    table.push_back({text_of(server["address"]), size_of(flash["memory_used_bytes"]),
+                     size_of(flash["memory_bytes"]), size_of(flash["spilled_bytes"]),
+                     text_of(flash["preferred_objects"]), text_of(flash["reads"]),
+                     size_of(flash["written_bytes"])});
+  }
+  return table.size() == 1 ? "" : '\n' + format_table(table);
+}
+
 std::string describe(const Json& status) {
   Table servers{
       {"SERVER", "ID", "STATE", "DOMAIN", "USED", "FULL", "SHARDS", "READS/S", "WRITES/S", "BUSY"}};
@@ -142,7 +156,7 @@ std::string describe(const Json& status) {
   for (const Json& line : status.value("refused", Json::array())) {
     summary.push_back({"Refused", text_of(line)});
   }
-  return format_table(summary) + '\n' + format_table(servers);
+  return format_table(summary) + '\n' + format_table(servers) + describe_flash(status);
 }
 
 /// Empty while the pool is idle.

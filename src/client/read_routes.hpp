@@ -35,13 +35,16 @@ struct ShardRoute {
   bool may_return = false;
   /// Whether it has two members or more, and all have greeted the owner.
   bool can_save = false;
+  bool second_may_be_on_flash = false;
 
   bool operator==(const ShardRoute&) const = default;
 };
 
 /// Whether reads may go to the second copy while the preferred one is sound. Whatever spreads reads
-/// asks this, so a copy that is dearer to read, such as one on flash, is to be ruled out here.
-inline bool may_ask_either(const ShardRoute& route) { return route.count == 2; }
+/// asks this, so a copy that is dearer to read, such as one on flash, is ruled out here.
+inline bool may_ask_either(const ShardRoute& route) {
+  return route.count == 2 && !route.second_may_be_on_flash;
+}
 
 struct ReadRoutes {
   protocol::HeapId heap = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
+#include "protocol/flash_mark.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -121,7 +122,10 @@ void SessionCore::publish_routes() {
       if (found == routes.servers.end() || route.count == route.servers.size()) continue;
       route.servers.at(route.count++) = static_cast<std::uint32_t>(found - routes.servers.begin());
     }
-    if (lease_ && lease_->prefers_second_copies() && route.count > 1)
+    route.second_may_be_on_flash =
+        route.count == 2 &&
+        protocol::has_flash_mark(routes.servers[route.servers[1]].channels.front().id);
+    if (lease_ && lease_->prefers_second_copies() && may_ask_either(route))
       std::swap(route.servers[0], route.servers[1]);
   }
   context_.io.publish(routes);

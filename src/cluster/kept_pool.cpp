@@ -41,7 +41,8 @@ void note_pool_in(const std::filesystem::path& folder, const ClusterOptions& opt
       {"servers", options.servers},           {"capacity_bytes", options.server.capacity_bytes},
       {"workers", options.server.workers},    {"coordinators", options.coordinators},
       {"etcd_members", options.etcd_members}, {"etcd_tls", options.etcd_tls},
-      {"metrics", options.metrics},           {"addresses", addresses}};
+      {"metrics", options.metrics},           {"addresses", addresses},
+      {"flash", options.server.flash},        {"memory_bytes", options.server.memory_bytes}};
   const std::filesystem::path path = folder / kShapeFile;
   if (const std::error_code error = replace_file(path, shape.dump(2) + '\n'))
     throw Error(fmt::format("cannot write {}: {}", path.string(), error.message()));
@@ -55,6 +56,8 @@ std::vector<std::string> recall_kept_pool(ClusterOptions& options) {
     options.server.capacity_bytes = shape.at("capacity_bytes");
     options.server.workers = shape.at("workers");
     options.server.disk = true;
+    options.server.flash = shape.value("flash", false);
+    options.server.memory_bytes = shape.value("memory_bytes", std::uint64_t{0});
     options.coordinators = shape.at("coordinators");
     options.etcd_members = shape.at("etcd_members");
     options.etcd_tls = shape.at("etcd_tls");

@@ -115,6 +115,12 @@ Launch plan_server(const ClusterOptions& options, const Layout& layout, std::siz
           fmt::format("--workers={}", server.workers),
           "--failure-domain=" + (domain.empty() ? node_name(NodeKind::kServer, index) : domain)});
   if (server.disk) launch.command.push_back("--data-dir=" + layout.data_dir(index).string());
+  if (server.flash) {
+    const std::uint64_t memory_bytes =
+        server.memory_bytes != 0 ? server.memory_bytes : server.capacity_bytes / 5 * 3;
+    append(launch.command, {"--flash-file=" + layout.data_dir(index).string() + ".flash",
+                            fmt::format("--memory={}", memory_bytes)});
+  }
   append(launch.command, server.flags);
   if (options.injected_delay > Duration{}) {
     launch.environment.push_back(

@@ -40,7 +40,18 @@ struct ServerOptions {
   std::vector<int> cpus;
   std::string failure_domain;  // Empty: one of its own.
   std::vector<std::string> flags;
-  bool disk = false;  // It has a `data_dir` in the pool's folder.
+  bool disk = false;               // It has a `data_dir` in the pool's folder.
+  bool flash = false;              // It has a `flash_file` there.
+  std::uint64_t memory_bytes = 0;  // With flash. Zero: 60% of the capacity, or one copy of two.
+
+  /// For tests. The memory would hold everything, so the flash file may be too small.
+  void spill_everything(unsigned fault_percent, std::uint64_t file_bytes = 0) {
+    flash = true;
+    memory_bytes = capacity_bytes;
+    flags.insert(flags.end(),
+                 {"--flash-spill-all", "--flash-fault-percent=" + std::to_string(fault_percent),
+                  "--flash-file-size=" + std::to_string(file_bytes)});
+  }
 };
 
 struct ClusterOptions {

@@ -131,6 +131,21 @@ struct UnreachedPeer {
   FARHEAP_NUMBERED_FIELDS(field<1>(server), field<2>(reaches_others))
 };
 
+/// Of a server that has a flash file.
+struct FlashReport {
+  std::uint64_t memory_bytes = 0;  // The footprint that fits in memory.
+  std::uint64_t memory_used_bytes = 0;
+  std::uint64_t spilled_bytes = 0;  // Of values.
+  /// On flash, though their copies are preferred and their heaps are being read.
+  std::uint64_t preferred_objects = 0;
+  // Totals since the start.
+  std::uint64_t reads = 0;
+  std::uint64_t written_bytes = 0;
+  FARHEAP_NUMBERED_FIELDS(field<1>(memory_bytes), field<2>(memory_used_bytes),
+                          field<3>(spilled_bytes), field<4>(preferred_objects), field<5>(reads),
+                          field<6>(written_bytes))
+};
+
 /// Sent every interval, and early (within about 10 ms) when a fill ends, an owner's last stream
 /// closes, or credit is refused. Nothing answers it.
 struct Heartbeat {
@@ -166,13 +181,14 @@ struct Heartbeat {
   /// See restart.hpp for these two.
   std::uint64_t sync_count = 0;
   std::set<HeapId> heaps_from_old_disk;
+  std::optional<FlashReport> flash;
   FARHEAP_MESSAGE(17, field<1>(used_bytes), field<2>(credit_bytes), field<3>(objects_read),
                   field<4>(objects_written), field<5>(repaired_bytes), field<6>(busy_percent),
                   field<7>(heaps), field<8>(fills), field<9>(copies), field<10>(unreached),
                   field<11>(run), field<12>(is_restarting), field<13>(drop_count),
                   field<14>(is_short_of_tombstone_room), field<15>(is_forwarded),
                   field<20>(disk_failed), field<21>(sync_count), field<22>(heaps_from_old_disk),
-                  field<26>(lacks_descriptors))
+                  field<26>(lacks_descriptors), field<30>(flash))
 };
 
 struct HeapLoad {

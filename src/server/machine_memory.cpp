@@ -40,7 +40,7 @@ MachineMemory MachineMemory::read(const std::filesystem::path& root) {
 }
 
 std::uint64_t MachineMemory::choose_capacity(std::uint64_t wanted_bytes, std::size_t workers,
-                                             std::uint64_t extra_bytes) const {
+                                             std::uint64_t extra_bytes, const char* setting) const {
   const auto bound_of = [&](std::uint64_t capacity_bytes) {
     return format_bytes(MemoryPlan::of(capacity_bytes, workers).bound_bytes + extra_bytes);
   };
@@ -48,7 +48,8 @@ std::uint64_t MachineMemory::choose_capacity(std::uint64_t wanted_bytes, std::si
     return capacity_within(bytes - std::min(bytes, extra_bytes), workers);
   };
   if (wanted_bytes == 0) {
-    if (free_bytes == UINT64_MAX) throw InvalidArgument("cannot read /proc/meminfo: set capacity");
+    if (free_bytes == UINT64_MAX)
+      throw InvalidArgument(fmt::format("cannot read /proc/meminfo: set {}", setting));
     const std::uint64_t fits = capacity_in(free_bytes - (free_bytes / kLeftFreeDivisor));
     if (fits != 0) return fits;
     throw InvalidArgument(
@@ -60,10 +61,10 @@ std::uint64_t MachineMemory::choose_capacity(std::uint64_t wanted_bytes, std::si
     return wanted_bytes;
   }
   throw InvalidArgument(fmt::format(
-      "capacity is {}, so the server may use {}, but {} is {}: set capacity to at most {}MiB, or "
+      "{0} is {1}, so the server may use {2}, but {3} is {4}: set {0} to at most {5}MiB, or "
       "leave it out",
-      format_bytes(wanted_bytes), bound_of(std::min(wanted_bytes, UINT64_MAX / 2)), limited_by,
-      format_bytes(limit_bytes), capacity_in(limit_bytes) / kMiB));
+      setting, format_bytes(wanted_bytes), bound_of(std::min(wanted_bytes, UINT64_MAX / 2)),
+      limited_by, format_bytes(limit_bytes), capacity_in(limit_bytes) / kMiB));
 }
 
 }  // namespace farheap::server

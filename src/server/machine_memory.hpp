@@ -15,7 +15,8 @@ struct MachineMemory {
   /// kernel. Throws `InvalidArgument` if the server's bound, with `extra_bytes`, would be over the
   /// limit.
   std::uint64_t choose_capacity(std::uint64_t wanted_bytes, std::size_t workers,
-                                std::uint64_t extra_bytes = 0) const;
+                                std::uint64_t extra_bytes = 0,
+                                const char* setting = "capacity") const;
 
   std::uint64_t limit_bytes = UINT64_MAX;
   std::string limited_by;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -19,6 +20,7 @@
 #include "server/net/metrics.hpp"
 #include "server/net/worker.hpp"
 #include "server/plugins/plugins.hpp"
+#include "server/server_flash.hpp"
 #include "transport/socket.hpp"
 
 namespace farheap::server {
@@ -30,30 +32,38 @@ constexpr std::uint64_t kMinCapacityBytes = kMiB;
 constexpr std::uint32_t kMaxWorkers = 256;
 constexpr std::uint64_t kDiskBytesPerStored = 3;
 
-std::uint64_t disk_buffer_bytes(const ServerOptions& options) {
-  return options.data_dir.empty() ? 0 : kDiskBufferBytes;
+std::uint64_t buffer_bytes(const ServerOptions& options) {
+  return (options.data_dir.empty() ? 0 : kDiskBufferBytes) +
+         (options.flash_file.empty() ? 0 : options.workers * kFlashBufferBytes);
 }
 
-StoreOptions store_options(const ServerOptions& options) {
+StoreOptions store_options(const ServerOptions& options, ServerFlash& flash) {
   if (options.workers == 0 || options.workers > kMaxWorkers) {
     throw InvalidArgument(
         fmt::format("workers is {}: it must be from 1 to {}", options.workers, kMaxWorkers));
   }
-  const std::uint64_t capacity_bytes = MachineMemory::read().choose_capacity(
-      options.capacity_bytes, options.workers, disk_buffer_bytes(options));
-  if (capacity_bytes < kMinCapacityBytes) {
-    throw InvalidArgument(fmt::format("capacity is {}: it must be at least {}",
-                                      format_bytes(capacity_bytes),
-                                      format_bytes(kMinCapacityBytes)));
+  const bool has_flash = !options.flash_file.empty();
+  if (!has_flash && options.memory_bytes != 0)
+    throw InvalidArgument("memory is for a server with a flash_file: set capacity instead");
+  const char* const setting = has_flash ? "memory" : "capacity";
+  std::uint64_t memory_bytes = MachineMemory::read().choose_capacity(
+      has_flash ? options.memory_bytes : options.capacity_bytes, options.workers,
+      buffer_bytes(options), setting);
+  if (has_flash && options.memory_bytes == 0 && options.capacity_bytes != 0)
+    memory_bytes = std::min(memory_bytes, options.capacity_bytes);
+  if (memory_bytes < kMinCapacityBytes) {
+    throw InvalidArgument(fmt::format("{} is {}: it must be at least {}", setting,
+                                      format_bytes(memory_bytes), format_bytes(kMinCapacityBytes)));
   }
-  if (options.preallocated_bytes > capacity_bytes) {
-    throw InvalidArgument(fmt::format("preallocate is {}: it must be at most the capacity of {}",
-                                      format_bytes(options.preallocated_bytes),
-                                      format_bytes(capacity_bytes)));
+  if (options.preallocated_bytes > memory_bytes) {
+    throw InvalidArgument(fmt::format("preallocate is {}: it must be at most the {} of {}",
+                                      format_bytes(options.preallocated_bytes), setting,
+                                      format_bytes(memory_bytes)));
   }
-  return {.capacity_bytes = capacity_bytes,
+  return {.capacity_bytes = has_flash ? options.capacity_bytes : memory_bytes,
           .lanes = options.workers,
-          .preallocated_bytes = options.preallocated_bytes};
+          .preallocated_bytes = options.preallocated_bytes,
+          .flash = flash.open(options, memory_bytes)};
 }
 
 // Workers share their port, so the kernel would just as quietly let a second server share it.
@@ -116,7 +126,8 @@ struct Server::Parts {
   explicit Parts(const ServerOptions& options)
       : disk(options.data_dir.empty() ? nullptr : std::make_unique<FileDisk>(options.data_dir)),
         archive(disk ? std::make_unique<Archive>(*disk) : nullptr),
-        holdings(archive ? archive->self() : random_id(), store_options(options), random_id()),
+        holdings(archive ? archive->self() : random_id(), store_options(options, flash),
+                 random_id()),
         group{holdings,
               agents,
               transport::Keyring(options.key_file),
@@ -231,6 +242,7 @@ struct Server::Parts {
 
   std::unique_ptr<FileDisk> disk;
   std::unique_ptr<Archive> archive;
+  ServerFlash flash;
   Holdings holdings;
   agents::Registry agents;
   std::optional<transport::FaultInjector> own_faults;

@@ -25,6 +25,18 @@ struct ServerOptions {
   std::string metrics_listen;  // Where Prometheus scrapes it. Empty: nowhere.
   /// A folder that `initialise_data_dir` has prepared. Empty: the server keeps nothing on disk.
   std::string data_dir;
+  /// Where values go that do not fit in memory. It is off by default: it saves about 40% of a
+  /// pool's memory, but reads are slow for a while after a failover, and a hot server cannot pass
+  /// them to second copies. Turn it on where memory costs more than that. journal/flash.md
+  std::string flash_file;
+  std::uint64_t memory_bytes =
+      0;  // With flash, the footprint that fits in memory. Zero: what fits.
+  /// For tests.
+  struct FlashTrial {
+    bool spills_everything = false;
+    std::uint32_t fault_percent = 0;
+    std::uint64_t file_bytes = 0;  // Zero: as much as the capacity needs.
+  } flash_trial;
   std::vector<std::string> plugins;
   /// Makes this program call `serve_plugins` with the libraries that are added to it.
   /// Empty: plug-ins run inside the server.

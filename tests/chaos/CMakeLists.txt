@@ -27,6 +27,11 @@ farheap_chaos_test(Blackout --seed 3 --seconds 1 --rate 2000 --clients 1 --only 
                    --scenario blackout)
 farheap_chaos_test(OldDisk ${brief} --disk --scenario old-disk)
 farheap_chaos_test(SlowDisks ${brief} --disk --scenario slow-disks)
+farheap_chaos_test(Flash --seed 2 --seconds 15 --rate 3000 --flash)
+farheap_chaos_test(FullFlash ${brief} --flash --flash-file-size 1MiB --scenario lose-leading-copy --bulk
+                   16MiB --bulk-rate 20000 --bulk-threads 1)
+farheap_chaos_test(FlashBackup ${brief} --flash --scenario backup)
+farheap_chaos_test(FlashBlackout ${brief} --flash --disk --scenario blackout)
 farheap_chaos_test(LoseTwo --seed 2 --seconds 1 --rate 2000 --servers 3 --only map --lose-two)
 farheap_chaos_test(LoseTwoOfACache --seed 2 --seconds 1 --rate 2000 --servers 3 --only cache --lose-two)
 farheap_chaos_test(Bulk ${brief} --scenario lose-leading-copy --bulk 16MiB --bulk-rate 20000

@@ -44,6 +44,10 @@ class Damaged : public ReplicaTest {
     flip_bits(stored(id, key).key(), mask);
   }
   void spoil_value(protocol::ServerId id, std::string_view key) {
+    if (const Object& stub = stored(id, key); stub.spilled()) {
+      ++server(id).flash->value_of(stub).front();
+      return server(id).holdings.store().lane(0).flash()->reader.forget();
+    }
     stored(id, key).visit_value([](std::string_view part) { flip_bits(part); });
   }
 

@@ -1,7 +1,10 @@
 #include "server/replica_fixture.hpp"
 
+#include <climits>
+
 #include "protocol/checksum.hpp"
 #include "protocol/write_record.hpp"
+#include "support/spilling_run.hpp"
 
 namespace farheap::server {
 
@@ -24,10 +27,27 @@ std::string encode_records(protocol::HeapId heap, const std::vector<Change>& cha
   return records;
 }
 
-TestServer::TestServer(ReplicaTest& test, protocol::ServerId id)
+TestServer::TestServer(ReplicaTest& test, protocol::ServerId id,
+                       const std::optional<TestFlash>& with)
     : pool(test),
-      holdings(id, {.capacity_bytes = kCapacityBytes}),
+      holdings(id, store_options(with)),
       replica(holdings, 0, agents, *this, kSmallPageBytes) {}
+
+StoreOptions TestServer::store_options(const std::optional<TestFlash>& with) {
+  if (!with) return {.capacity_bytes = kCapacityBytes};
+  faulty_flash.emplace(flash.emplace(with->file_bytes),
+                       FaultyFlash::Faults{.percent = with->fault_percent},
+                       [now = Instant()]() mutable { return now += std::chrono::milliseconds(1); });
+  return {.capacity_bytes = with->capacity_bytes,
+          .flash = {&*faulty_flash, with->memory_bytes, 256 * kKiB, 1, with->spills_everything}};
+}
+
+void TestServer::work() {
+  // A job that waits for a device that hangs would never end.
+  for (int turns = flash && flash->hangs ? 100 : INT_MAX;
+       turns > 0 && (replica.work() || replica.awaits_flash()); --turns) {
+  }
+}
 
 void TestServer::send(ConnectionId connection, std::string frame) {
   const auto link = pool.peer_links_.find(connection);
@@ -69,11 +89,11 @@ TestOwner::TestOwner(ReplicaTest& pool, protocol::ServerId server, const std::st
 }
 
 protocol::DataReply::Body TestOwner::ask(protocol::DataRequest::Body request) {
+  if (server_.flash) pool_.let_spill(server_);
   const std::size_t before = pool_.replies_.size();
   server_.replica.on_frame(connection_,
                            protocol::encode(protocol::DataRequest{9, std::move(request)}));
-  while (server_.replica.work()) {
-  }
+  server_.work();
   // A greeting may be held for a while.
   for (int steps = 0; steps < 100 && pool_.replies_.size() == before; ++steps) pool_.step();
   auto reply = protocol::decode<protocol::DataReply>(pool_.replies_.at(before));
@@ -116,7 +136,13 @@ protocol::ReadStatus TestOwner::read_datagram(const std::string& key) {
   EXPECT_TRUE(request.add(kContainer, key));
   const Owner owner{server_.holdings.find(hello.heap), hello.owner_epoch};
   DatagramReads reads(server_.holdings.counts(0));
-  EXPECT_EQ(reads.add(owner, request.finish(1)), 0U);
+  const std::string_view asked = request.finish(1);
+  for (bool is_loaded = false; !is_loaded;) {
+    if (server_.flash) pool_.let_spill(server_);
+    reads.clear();
+    EXPECT_EQ(reads.add(owner, asked), 0U);
+    is_loaded = !server_.flash || reads.load_values(0, server_.holdings.store().lane(0));
+  }
   protocol::ReadReplyParser reply(reads.answer(0, {}));
   protocol::ReadItem item;
   EXPECT_TRUE(reply.next(item));
@@ -139,14 +165,15 @@ std::map<std::string, std::optional<std::string>> TestOwner::tail() {
 
 void TestOwner::hang_up() { server_.replica.on_close(connection_); }
 
-ReplicaTest::ReplicaTest()
+ReplicaTest::ReplicaTest(std::optional<TestFlash> flash)
     : record{.heap = kHeap,
              .tenant = "blue",
              .owner_epoch = 1,
              .owner_token = 42,
              .shards = {protocol::Shard()}} {
+  if (!flash && is_spilling_run()) flash = TestFlash{.fault_percent = kSpillingRunFaultPercent};
   for (protocol::ServerId id = 1; id <= 4; ++id) {
-    servers_[id] = std::make_unique<TestServer>(*this, id);
+    servers_[id] = std::make_unique<TestServer>(*this, id, flash);
     record.servers.push_back({id, "unused"});
   }
   step();
@@ -184,8 +211,7 @@ void ReplicaTest::publish(const std::vector<protocol::ServerId>& servers) {
   record.id += 1000;
   for (const protocol::ServerId id : servers) {
     server(id).replica.on_control(protocol::RecordUpdate{record});
-    while (server(id).replica.work()) {
-    }
+    server(id).work();
   }
 }
 
@@ -198,12 +224,16 @@ protocol::Member ReplicaTest::filling(protocol::ServerId server, protocol::Serve
   return {server, record.epoch + 1, source};
 }
 
+void ReplicaTest::let_spill(TestServer& server) {
+  server.replica.tick(now_ += std::chrono::milliseconds(3));
+  server.work();
+}
+
 bool ReplicaTest::step() {
   now_ += kStep;
   for (const auto& [id, each] : servers_) {
     each->replica.tick(now_);
-    while (each->replica.work()) {
-    }
+    each->work();
   }
   const bool any = !in_flight_.empty();
   for (Packet& packet : std::exchange(in_flight_, {})) {
@@ -212,8 +242,7 @@ bool ReplicaTest::step() {
       continue;
     }
     packet.to->replica.on_frame(packet.connection, packet.frame);
-    while (packet.to->replica.work()) {
-    }
+    packet.to->work();
   }
   return any;
 }

@@ -11,9 +11,11 @@
 #include <vector>
 
 #include "base/units.hpp"
+#include "server/flash/faulty_flash.hpp"
 #include "server/replica/datagram_reads.hpp"
 #include "server/replica/replica.hpp"
 #include "server/replica/reporter.hpp"
+#include "support/memory_flash.hpp"
 
 namespace farheap::server {
 
@@ -31,11 +33,22 @@ struct Change {
 
 std::string encode_records(protocol::HeapId heap, const std::vector<Change>& changes);
 
+struct TestFlash {
+  std::uint64_t capacity_bytes = kCapacityBytes;
+  std::uint64_t memory_bytes = kCapacityBytes;
+  std::uint64_t file_bytes = kFlashBytesPerStored * capacity_bytes;
+  bool spills_everything = true;
+  std::uint32_t fault_percent = 0;
+};
+
 class ReplicaTest;
 
 class TestServer final : public Outputs {
  public:
-  TestServer(ReplicaTest& pool, protocol::ServerId id);
+  TestServer(ReplicaTest& pool, protocol::ServerId id, const std::optional<TestFlash>& with = {});
+
+  /// Works until there is nothing to do, and flash has done all that it will.
+  void work();
 
   void send(ConnectionId connection, std::string frame) override;
   ConnectionId dial(protocol::ServerId server, const std::string& address) override;
@@ -46,6 +59,8 @@ class TestServer final : public Outputs {
   void serve_reads() override { ++read_turns; }
 
   ReplicaTest& pool;
+  std::optional<MemoryFlash> flash;
+  std::optional<FaultyFlash> faulty_flash;
   Holdings holdings;
   agents::Registry agents;
   Replica replica;
@@ -54,6 +69,9 @@ class TestServer final : public Outputs {
   std::uint64_t trickled_bytes = 0;  // Of frames that have yet to arrive whole.
   bool paused = false;
   std::size_t read_turns = 0;
+
+ private:
+  StoreOptions store_options(const std::optional<TestFlash>& with);
 };
 
 /// An owner's connection to one server. It writes to shard 0.
@@ -92,7 +110,7 @@ class TestOwner {
 /// Starts with servers 1 to 4, and a heap of one shard on the first two.
 class ReplicaTest : public testing::Test {
  public:
-  ReplicaTest();
+  explicit ReplicaTest(std::optional<TestFlash> flash = {});
 
   TestServer& server(protocol::ServerId id) { return *servers_.at(id); }
   TestOwner owner_at(protocol::ServerId id);
@@ -124,6 +142,9 @@ class ReplicaTest : public testing::Test {
     ConnectionId connection;
     std::string frame;
   };
+
+  /// Lets a round of its spiller pass.
+  void let_spill(TestServer& server);
 
   std::map<protocol::ServerId, std::unique_ptr<TestServer>> servers_;
   std::map<ConnectionId, std::pair<TestServer*, TestServer*>> peer_links_;

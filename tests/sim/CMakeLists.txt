@@ -78,6 +78,13 @@ add_test(NAME Simulator.Losses COMMAND farheap-sim --losses --seeds ${absence_se
 add_test(NAME Simulator.LossesWithDisks COMMAND farheap-sim --losses --disks --seeds
                                                 ${absence_seeds})
 
+foreach(with "" disks clones absences publishes)
+  list(TRANSFORM with PREPEND "--" OUTPUT_VARIABLE flags)
+  add_test(NAME Simulator.Flash${flags} COMMAND farheap-sim --flash ${flags} --seeds ${absence_seeds})
+endforeach()
+add_test(NAME Simulator.FlashInAFullPool COMMAND farheap-sim --flash --full-pool --disks --seeds
+                                                 ${full_disk_seeds})
+
 # The first violation of the first seed that fails must be a wrong read.
 foreach(bug one-ack incomplete-read no-levelling)
   add_test(NAME Simulator.Catches.${bug}

@@ -67,6 +67,11 @@ class Auditor {
     await("all space returns", [&] {
       return simulation_.balance().used_bytes + simulation_.balance().credit_bytes == 0;
     });
+    await("all flash is free", [&] {
+      return std::ranges::none_of(simulation_.servers, [](const auto& server) {
+        return server && server->flash_bytes_in_use() != 0;
+      });
+    });
   }
 
  private:

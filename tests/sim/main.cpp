@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
   app.add_flag("--disks", mode.disks, "Give servers disks, cut their power and spoil them");
   app.add_flag("--slow-disks", mode.slow_disks, "Keep slowing down one disk, some or all")
       ->needs("--disks");
+  app.add_flag("--flash", mode.flash, "Spill every value to flash that fails, stalls and fills up");
   app.add_flag("--clones", mode.clones, "Keep taking and reading snapshots of the heap");
   app.add_flag("--publishes", mode.publishes, "Publish the heap midway, and keep reading it")
       ->excludes("--clones");
@@ -49,6 +50,7 @@ int main(int argc, char** argv) {
   std::uint64_t faults = 0;
   std::uint64_t reads = 0;
   std::uint64_t catch_ups = 0;
+  std::uint64_t flash_reads = 0;
   std::uint64_t lost_two = 0;
   std::uint64_t needed_operator = 0;
   std::uint64_t met_known_bug = 0;
@@ -57,6 +59,7 @@ int main(int argc, char** argv) {
   for (; seed - first < count && failures < most_failures; ++seed) {
     const farheap::sim::SeedResult result = farheap::sim::run_seed(seed, mode);
     catch_ups += result.catch_ups;
+    flash_reads += result.flash_reads;
     snapshots += result.snapshots_checked;
     failed_snapshots += result.snapshots_failed;
     lost_two += result.lost_two ? 1 : 0;
@@ -74,9 +77,10 @@ int main(int argc, char** argv) {
   fmt::print(R"({{"seeds": {}, "failed_seeds": {}, "faults": {}, "reads_checked": {}, )"
              R"("seeds_that_lost_two": {}, "seeds_that_needed_an_operator": {}, )"
              R"("seeds_that_met_a_known_bug": {}, )"
-             R"("snapshots_checked": {}, "snapshots_given_up": {}, "catch_ups": {}}})"
+             R"("snapshots_checked": {}, "snapshots_given_up": {}, "catch_ups": {}, )"
+             R"("flash_reads": {}}})"
              "\n",
              seed - first, failures, faults, reads, lost_two, needed_operator, met_known_bug,
-             snapshots, failed_snapshots, catch_ups);
+             snapshots, failed_snapshots, catch_ups, flash_reads);
   return failures == 0 ? 0 : 1;
 }

@@ -134,7 +134,8 @@ bool Simulation::try_to_start_server(std::size_t index) {
     servers[index] = std::make_unique<ServerNode>(
         network, server_address(index), capacities_[index], shape_.page_bytes,
         coordinator_addresses_, disk(index),
-        shape_.racks == 0 ? "" : fmt::format("rack{}", index % shape_.racks), shape_.scrub_pace);
+        shape_.racks == 0 ? "" : fmt::format("rack{}", index % shape_.racks), shape_.scrub_pace,
+        shape_.flash_bytes);
   } catch (const Error& error) {
     world.trace("{} does not start: {}", server_address(index), error.what());
     return false;

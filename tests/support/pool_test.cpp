@@ -3,13 +3,21 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "support/spilling_run.hpp"
+
 namespace farheap::testing {
 
 using cluster::NodeKind;
 
 void PoolTest::start_pool(const cluster::ClusterOptions& options) {
   pool_.reset();
-  pool_ = std::make_unique<cluster::LocalCluster>(options);
+  cluster::ClusterOptions chosen = options;
+  if (is_spilling_run()) {
+    chosen.server.spill_everything(kSpillingRunFaultPercent);
+    for (cluster::ServerOptions& server : chosen.uneven_servers)
+      server.spill_everything(kSpillingRunFaultPercent);
+  }
+  pool_ = std::make_unique<cluster::LocalCluster>(chosen);
   // NOLINTBEGIN(concurrency-mt-unsafe): the test has not started its threads yet.
   setenv("FARHEAP_POOL", pool_->pool().c_str(), 1);
   setenv("FARHEAP_KEY_FILE", pool_->key_file().c_str(), 1);

@@ -44,6 +44,8 @@ void Rig::declare(Flags& flags) {
   flags.add("--delay", delay, "Injected into each round trip");
   flags.add("--preallocate", preallocate, "Servers touch all of their memory before they join");
   flags.add("--disk", disk, "Servers save to disks, which are folders in $TMPDIR");
+  flags.add("--flash", flash, "Servers spill to flash files in $TMPDIR");
+  flags.add("--memory-per-byte", memory_per_byte, "With --flash, the pool's for each byte of data");
   flags.add("--coordinator-flags", coordinator_flags, "Such as '--read-width=8 --shards=128'");
 }
 
@@ -53,8 +55,14 @@ cluster::ClusterOptions Rig::pool_options() const {
   cluster::ClusterOptions options;
   options.servers = servers;
   options.server.capacity_bytes = (4 * data_bytes / (servers - 1)) + (128 * kMiB);
+  std::uint64_t memory_bytes = options.server.capacity_bytes;
+  if (flash) {
+    options.server.flash = true;
+    memory_bytes = options.server.memory_bytes =
+        static_cast<std::uint64_t>(memory_per_byte * static_cast<double>(data_bytes) / servers);
+  }
   if (preallocate) {
-    options.server.flags = {"--preallocate=" + std::to_string(options.server.capacity_bytes)};
+    options.server.flags = {"--preallocate=" + std::to_string(memory_bytes)};
   }
   options.server.disk = disk;
   options.server.cpus = plan.servers;

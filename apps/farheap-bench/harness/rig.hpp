@@ -39,8 +39,8 @@ struct Rig {
   /// Has the measured process killed with SIGKILL, where it stands. `report` is its result.
   static Report crash(Parent& parent, const Report& report);
 
-  /// Adds --cap, --data, --cores, --servers, --delay, --preallocate, --disk and
-  /// --coordinator-flags.
+  /// Adds --cap, --data, --cores, --servers, --delay, --preallocate, --disk, --flash,
+  /// --memory-per-byte and --coordinator-flags.
   void declare(Flags& flags);
   CpuPlan cpus() const { return CpuPlan::share_out(cores, servers); }
   /// Has room for two copies of the data after the loss of a server.
@@ -58,6 +58,9 @@ struct Rig {
   Duration delay = std::chrono::microseconds(10);
   bool preallocate = false;
   bool disk = false;
+  bool flash = false;
+  /// With flash, the servers' memory for each byte of values.
+  double memory_per_byte = 1.65;
   std::string coordinator_flags;
 };
 

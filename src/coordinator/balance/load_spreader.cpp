@@ -38,6 +38,13 @@ std::vector<ShardIndex> shards_read_from(const Heap& heap, const Server& server)
   return shards;
 }
 
+/// A second copy on flash would have to be promoted, and be slow until then. So it takes a move.
+bool may_swap(Pool& pool, const protocol::Shard& shard) {
+  if (!is_movable(pool, shard)) return false;
+  const auto& flash = pool.roster.at(shard.members.back().server).latest.flash;
+  return !flash || flash->spilled_bytes == 0;
+}
+
 }  // namespace
 
 void LoadSpreader::note(const Server& server, protocol::LoadReport load) {
@@ -114,7 +121,7 @@ bool LoadSpreader::swap_within_homes(Server& server, Heap& heap, double shard_co
   for (const ShardIndex index : shards_read_from(heap, server)) {
     const protocol::Shard& shard = heap.record.shards[index];
     const Server& second = pool_.roster.at(shard.members.back().server);
-    if (server.rates.busy_share > cool_share(pool_.policy) && is_movable(pool_, shard) &&
+    if (server.rates.busy_share > cool_share(pool_.policy) && may_swap(pool_, shard) &&
         placer.widening(second, Role::kPreferred) == 0 &&
         placer.widening(server, Role::kSecond) == 0 &&
         try_shift(server, {{server.id(), -shard_cores}, {second.id(), shard_cores}})) {
@@ -135,7 +142,7 @@ bool LoadSpreader::swap_every_shard(Server& server, Heap& heap, double shard_cor
   }
   Shift shift;
   for (const protocol::Shard& shard : heap.record.shards) {
-    if (!is_movable(pool_, shard)) return false;
+    if (!may_swap(pool_, shard)) return false;
     shift[shard.members[0].server] -= shard_cores;
     shift[shard.members[1].server] += shard_cores;
   }

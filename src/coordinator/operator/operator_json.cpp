@@ -12,12 +12,23 @@
 namespace farheap::coordinator {
 namespace {
 
+Json flash_json(const std::optional<protocol::FlashReport>& flash) {
+  if (!flash) return nullptr;
+  return {{"memory_bytes", flash->memory_bytes},
+          {"memory_used_bytes", flash->memory_used_bytes},
+          {"spilled_bytes", flash->spilled_bytes},
+          {"preferred_objects", flash->preferred_objects},
+          {"reads", flash->reads},
+          {"written_bytes", flash->written_bytes}};
+}
+
 Json server_json(const ServerStatus& server) {
   return {{"id", server.id},
           {"address", server.address},
           {"failure_domain", server.failure_domain},
           {"state", server.state},
           {"disk", server.has_disk},
+          {"flash", flash_json(server.flash)},
           {"draining", server.draining},
           {"reached", server.reached},
           {"avoided", server.avoided},

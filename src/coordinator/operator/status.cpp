@@ -50,6 +50,7 @@ ServerStatus describe(const Server& server, const Pool& pool) {
   status.used_bytes = server.latest.used_bytes;
   status.credit_bytes = server.latest.credit_bytes;
   status.repaired_bytes = server.latest.repaired_bytes;
+  status.flash = server.latest.flash;
   status.busy_percent = server.latest.busy_percent;
   status.reads_per_s = server.rates.reads_per_s;
   status.writes_per_s = server.rates.writes_per_s;

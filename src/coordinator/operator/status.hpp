@@ -39,6 +39,7 @@ struct ServerStatus {
   /// The heaps whose owners get no datagram from it, and those that get only small ones.
   std::uint64_t no_datagram_heaps = 0;
   std::uint64_t small_datagram_heaps = 0;
+  std::optional<protocol::FlashReport> flash;
 };
 
 struct TenantStatus {

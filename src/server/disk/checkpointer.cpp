@@ -92,6 +92,10 @@ std::optional<std::uint64_t> Checkpointer::write_some(protocol::ContainerId cont
     prefetch_bytes(object, std::min(object->slot_bytes(), kFetchedObjectBytes));
     bytes += object->value_bytes();
   }
+  if (const auto awaited = lane_.flash() != nullptr ? load_listed() : std::nullopt) {
+    next = std::max(*awaited, next_hash_);
+    if (listed_.empty()) return next;
+  }
   outputs_.serve_reads();
   if (container == protocol::kDropsContainer) {
     std::erase_if(listed_,
@@ -113,6 +117,21 @@ std::optional<std::uint64_t> Checkpointer::write_some(protocol::ContainerId cont
   return next;
 }
 
+std::optional<std::uint64_t> Checkpointer::load_listed() {
+  std::optional<std::uint64_t> awaited;
+  for (HashedObject& found : listed_) {
+    if (awaited) {
+      if (!lane_.prefetch(*found.object, Access::kInWalk)) break;
+    } else if (found.object = lane_.load(*found.object, Access::kInWalk); found.object == nullptr) {
+      awaited = found.hash;
+    }
+  }
+  // A scan lists again the strays before its start.
+  if (awaited && *awaited <= next_hash_) listed_.clear();
+  if (awaited) std::erase_if(listed_, [&](const auto& found) { return found.hash >= *awaited; });
+  return awaited;
+}
+
 void Checkpointer::write_tail() {
   struct Unsaved {
     KeyLog::Entry entry;
@@ -125,8 +144,13 @@ void Checkpointer::write_tail() {
   };
   std::vector<Unsaved> found;
   std::size_t bytes = 0;
-  copy().read_unsaved(next_in_tail_, [&](const KeyLog::Entry& entry, bool is_held) {
+  copy().read_unsaved(next_in_tail_, [&](KeyLog::Entry entry, bool is_held) {
     if (bytes >= kStepBytes) return false;
+    if (entry.replaced != nullptr) {
+      // NOLINTNEXTLINE(*-const-cast): only whoever pops an entry changes what it names.
+      entry.replaced = const_cast<Object*>(lane_.load(*entry.replaced, Access::kAlone));
+      if (entry.replaced == nullptr) return false;
+    }
     bytes += (kStepBytes / kTailEntriesPerStep) +
              (entry.replaced != nullptr ? entry.replaced->value_bytes() : 0);
     // A copy lasts no longer than the key. It is small, so no read is served meanwhile.

@@ -34,6 +34,8 @@ class Checkpointer {
   void write_objects(protocol::ContainerId container);
   /// Returns the hash to go on from.
   std::optional<std::uint64_t> write_some(protocol::ContainerId container, Table& table);
+  /// Cuts the list at a value that is on its way from flash, and returns the hash of that.
+  std::optional<std::uint64_t> load_listed();
   void write_tail();
   void put(Batch& batch, protocol::ContainerId container, std::string_view key,
            const Object& object);

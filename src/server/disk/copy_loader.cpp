@@ -1,5 +1,6 @@
 #include "server/disk/copy_loader.hpp"
 
+#include "server/replica/flash_pass.hpp"
 #include "server/replica/write_run.hpp"
 #include "server/store/prefaulter.hpp"
 
@@ -34,6 +35,7 @@ bool CopyLoader::load_checkpoint(Lane& lane, EntryReader& reader, disk_format::P
           !apply(lane, entry)) {
         return false;
       }
+      spill(lane, entry.body.size());
       tidy(lane);
     }
   }
@@ -47,6 +49,7 @@ bool CopyLoader::replay(Lane& lane, std::span<const disk_format::Entry> entries)
     for (bool more = entry.number > end_.through && copy().claim_upkeep(); more;) {
       more = copy().keep_up(lane).more;
     }
+    spill(lane, entry.body.size());
     tidy(lane);
   }
   return true;
@@ -148,6 +151,22 @@ bool CopyLoader::take_runs(Lane& lane, std::string_view objects, TakeRun take) {
     run.clear();
   }
   return true;
+}
+
+// Nobody knows yet how much is to come, or which copies will be preferred. So nearly all spills,
+// and the workers promote what there is room for.
+void CopyLoader::spill(Lane& lane, std::size_t loaded_bytes) {
+  constexpr std::uint64_t kLeastSpillBytes = std::uint64_t{16} << 10;
+  if (lane.flash() == nullptr) return;
+  unspilled_bytes_ += loaded_bytes;
+  if (unspilled_bytes_ < std::max(kLeastSpillBytes, copy().bytes() / 32) ||
+      heap_->store().budget().held_bytes() < lane.flash()->space.options().memory_bytes / 16) {
+    return;
+  }
+  unspilled_bytes_ = 0;
+  FlashPass pass(lane);
+  pass.begin(heap_, shard_);
+  pass.run_to_end({.spills_from_bytes = 1});
 }
 
 void CopyLoader::tidy(Lane& lane) {

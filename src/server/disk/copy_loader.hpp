@@ -32,6 +32,7 @@ class CopyLoader {
   bool add_stray(Lane& lane, std::string_view body);
   using TakeRun = absl::FunctionRef<void(std::span<const ContainerWrite>)>;
   bool take_runs(Lane& lane, std::string_view objects, TakeRun take);
+  void spill(Lane& lane, std::size_t loaded_bytes);
   void tidy(Lane& lane);
 
   std::shared_ptr<HeapCopy> heap_;
@@ -40,6 +41,7 @@ class CopyLoader {
   disk_format::Adopted adopted_;
   protocol::Extent extent_;
   disk_format::CheckpointEnd end_;
+  std::uint64_t unspilled_bytes_ = 0;
 };
 
 }  // namespace farheap::server

@@ -58,6 +58,13 @@ MetricFamily gauge(std::string_view name, const char* help, std::uint64_t value)
   return family;
 }
 
+MetricFamily total(std::string_view name, const char* help, std::uint64_t value) {
+  MetricFamily family{
+      fmt::format("farheap_server_{}_total", name), help, MetricType::Counter, {{}}};
+  family.metric.front().counter.value = static_cast<double>(value);
+  return family;
+}
+
 class Collector final : public prometheus::Collectable {
  public:
   Collector(Holdings& holdings, const ControlLink& control, std::string data_dir)
@@ -92,24 +99,46 @@ class Collector final : public prometheus::Collectable {
     for (const Counter& counter : kCounters) families.push_back(by_worker(counter));
     families.push_back(read_times());
     if (Archive* archive = holdings_.archive()) add_disk(archive->log(), families);
+    if (const auto flash = holdings_.flash_report()) add_flash(*flash, families);
     return families;
   }
 
  private:
+  void add_flash(const protocol::FlashReport& report, std::vector<MetricFamily>& families) const {
+    Store& store = holdings_.store();
+    std::uint64_t read_bytes = 0;
+    std::uint64_t errors = 0;
+    for (std::size_t worker = 0; worker < holdings_.worker_count(); ++worker) {
+      const LaneFlash& flash = *store.lane(worker).flash();
+      read_bytes += flash.reader.read_bytes();
+      errors += flash.reader.errors() + flash.writer.errors();
+    }
+    families.insert(
+        families.end(),
+        {gauge("flash_memory_bytes", "Footprint that fits in memory", report.memory_bytes),
+         gauge("flash_bytes", "Size of the flash file", store.flash()->bytes()),
+         gauge("flash_free_bytes", "Its empty blocks", store.flash()->free_bytes()),
+         gauge("flash_spilled_bytes", "Values that lie on flash", report.spilled_bytes),
+         gauge("flash_preferred_objects", "Objects on flash in copies that are being read",
+               report.preferred_objects),
+         total("flash_reads", "Reads of flash", report.reads),
+         total("flash_read_bytes", "Bytes read from flash", read_bytes),
+         total("flash_written_bytes", "Bytes written to flash", report.written_bytes),
+         total("flash_errors", "Reads and writes of flash that went wrong", errors),
+         total("flash_unreadable_values", "Values that flash did not give, even when asked again",
+               store.total(&LaneFlash::unreadable_values))});
+  }
+
   void add_disk(Log& log, std::vector<MetricFamily>& families) const {
     std::error_code error;
     const std::uint64_t free_bytes = std::filesystem::space(data_dir_, error).available;
-    MetricFamily written{"farheap_server_disk_written_bytes_total",
-                         "Bytes written to the disk",
-                         MetricType::Counter,
-                         {{}}};
-    written.metric.front().counter.value = static_cast<double>(log.written_bytes());
-    families.insert(families.end(),
-                    {gauge("disk_bytes", "Size of the log and the checkpoints", log.disk_bytes()),
-                     gauge("disk_free_bytes", "Room left on the disk", error ? 0 : free_bytes),
-                     gauge("disk_failed", "1 while the disk is full, or once it has failed",
-                           log.health() == Log::Health::kSound ? 0 : 1),
-                     written});
+    families.insert(
+        families.end(),
+        {gauge("disk_bytes", "Size of the log and the checkpoints", log.disk_bytes()),
+         gauge("disk_free_bytes", "Room left on the disk", error ? 0 : free_bytes),
+         gauge("disk_failed", "1 while the disk is full, or once it has failed",
+               log.health() == Log::Health::kSound ? 0 : 1),
+         total("disk_written_bytes", "Bytes written to the disk", log.written_bytes())});
   }
 
   MetricFamily read_times() const {

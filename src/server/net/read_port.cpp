@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <utility>
 
 namespace farheap::server {
 namespace {
@@ -35,7 +36,7 @@ void ReadPort::add_channel(const transport::ChannelKeys& keys, Owner owner,
 
 void ReadPort::remove_channel(transport::ChannelId id) {
   const std::lock_guard hold(lock_);
-  for (auto* queue : {&light_, &heavy_}) {
+  for (auto* queue : {&light_, &heavy_, &parked_}) {
     std::erase_if(*queue, [id](const Waiting& waiting) { return waiting.path.channel == id; });
   }
   socket_.remove_channel(id);
@@ -65,7 +66,8 @@ bool ReadPort::serve(Instant now) {
     look_by_.store(now + kLongestAbsence, std::memory_order_relaxed);
   }
   if (!lock_.try_lock()) return false;
-  const bool found = take_turn(now, *this);
+  bool found = take_turn(now, *this);
+  if (flash_lane_ != nullptr && !parked_.empty()) found = answer_parked() || found;
   lock_.unlock();
   socket_.flush();
   return found;
@@ -87,7 +89,7 @@ bool ReadPort::stand_in(ReadPort& other, Instant now) {
 bool ReadPort::close() {
   const std::lock_guard hold(lock_);
   look_by_.store(Instant::max(), std::memory_order_relaxed);
-  return light_.empty() && heavy_.empty();
+  return light_.empty() && heavy_.empty() && parked_.empty();
 }
 
 bool ReadPort::take_turn(Instant now, ReadPort& by) {
@@ -124,6 +126,34 @@ void ReadPort::hold(std::span<const DatagramRequest> requests) {
   }
 }
 
+void ReadPort::park(const DatagramRequest& request, const ReadPort& by) {
+  if (parked_.size() == FlashQueue::kMostUnderWay) {
+    parked_.pop_front();
+    counts_.shed_requests.add(1);
+  }
+  parked_.push_back({static_cast<Channel*>(request.context),
+                     request.path,
+                     {request.message.begin(), request.message.end()}});
+  // What a stand-in has asked for goes to its own lane.
+  if (&by != this) parked_at_progress_.reset();
+}
+
+bool ReadPort::answer_parked() {
+  RecordReader& reader = flash_lane_->flash()->reader;
+  reader.poll();
+  if (std::exchange(parked_at_progress_, reader.progress()) == reader.progress()) return false;
+  const std::deque<Waiting> parked = std::exchange(parked_, {});
+  for (auto next = parked.begin(); next != parked.end();) {
+    std::array<DatagramRequest, kTurnRequests> turn;
+    std::size_t count = 0;
+    for (; count < turn.size() && next != parked.end(); ++next)
+      turn[count++] = {{next->message.data(), next->message.size()}, next->channel, next->path};
+    answer(std::span(turn).first(count), *this);
+    socket_.flush();
+  }
+  return parked_.size() < parked.size();
+}
+
 void ReadPort::answer_held(ReadPort& by) {
   // Heavy clients keep one place in each turn, so they are never starved.
   const std::size_t light = std::min(light_.size(), kTurnRequests - 1);
@@ -154,6 +184,10 @@ void ReadPort::answer(std::span<const DatagramRequest> requests, ReadPort& by) {
   for (std::size_t i = 0; i < requests.size(); ++i) {
     const std::optional<std::size_t> number = numbers[i];
     if (!number) continue;
+    if (by.flash_lane_ != nullptr && !by.reads_.load_values(*number, *by.flash_lane_)) {
+      park(requests[i], by);
+      continue;
+    }
     const std::string_view reply = by.reads_.answer(*number, signal);
     shares_.charge_reply(static_cast<Channel*>(requests[i].context)->share, reply.size());
     socket_.reply(requests[i].path, reply, by.socket_);

@@ -13,6 +13,7 @@
 
 #include <atomic>
 #include <deque>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -31,6 +32,8 @@ class ReadPort {
   void add_channel(const transport::ChannelKeys& keys, Owner owner, const std::string& client_name);
   void remove_channel(transport::ChannelId id);
 
+  /// For a server with flash. It is the lane of the port's own worker.
+  void load_values_in(Lane& lane) { flash_lane_ = &lane; }
   /// Counts requests by their time in the server.
   void time_reads();
 
@@ -63,12 +66,15 @@ class ReadPort {
 
   void hold(std::span<const transport::DatagramRequest> requests);
   bool take_turn(Instant now, ReadPort& by);
+  void park(const transport::DatagramRequest& request, const ReadPort& by);
+  bool answer_parked();
   void answer_held(ReadPort& by);
   void answer(std::span<const transport::DatagramRequest> requests, ReadPort& by);
 
   transport::DatagramServer socket_;
   WorkerCounts& counts_;
   DatagramReads reads_;
+  Lane* flash_lane_ = nullptr;
   std::atomic<std::uint8_t> busy_percent_{0};
   /// When another worker should look, unless somebody has by then.
   alignas(kCacheLineBytes) std::atomic<Instant> look_by_{Instant::max()};
@@ -80,6 +86,9 @@ class ReadPort {
   absl::node_hash_map<transport::ChannelId, Channel> channels_;
   std::deque<Waiting> light_;
   std::deque<Waiting> heavy_;
+  std::deque<Waiting> parked_;  // They wait for flash.
+  /// How far the worker's reads of flash had got when all of those were last tried.
+  std::optional<std::uint64_t> parked_at_progress_;
 };
 
 }  // namespace farheap::server

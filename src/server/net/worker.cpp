@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdlib>
 #include <utility>
 
 #include "base/random_id.hpp"
+#include "protocol/flash_mark.hpp"
 #include "server/disk/file_disk.hpp"
 #include "server/net/control_link.hpp"
 
@@ -27,6 +29,13 @@ constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 32 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
 // An idle worker polls one cache line for each neighbour that it may stand in for.
 constexpr std::size_t kMostNeighbours = 7;
+
+// Its copies would otherwise count as sound, and nobody would replace them.
+[[noreturn]] void end_for_failed_flash() {
+  spdlog::critical("the drive of flash_file has failed, so the server ends: replace the drive");
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
 
 }  // namespace
 
@@ -52,6 +61,7 @@ Worker::Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint&
       link_memory_(loop_, group.holdings.store().budget(), counts_,
                    std::bind_front(&Worker::end_link, this)) {
   if (group.times_reads) port_.time_reads();
+  if (lane_.flash() != nullptr) port_.load_values_in(lane_);
 }
 
 Worker::~Worker() { stop(); }
@@ -98,6 +108,8 @@ void Worker::run() {
     if (!pacer_.should_sleep()) {
       help_neighbours();
       if (pacer_.should_yield()) std::this_thread::yield();
+    } else if (replica_.awaits_flash()) {
+      std::this_thread::yield();
     } else if (port_.close()) {
       sleep();
     }
@@ -118,6 +130,7 @@ void Worker::help_neighbours() {
 bool Worker::take_turn() {
   const Instant start = pacer_.now();
   replica_.tick(start);
+  if (lane_.flash() != nullptr && lane_.flash()->space.has_failed()) end_for_failed_flash();
   const bool streams_idle = !loop_.run_once(Duration::zero());
   if (!streams_idle) serve_reads();
   bool worked = !streams_idle;
@@ -320,8 +333,10 @@ std::vector<protocol::ChannelOffer> Worker::open_channels(ConnectionId connectio
                                                           const Owner& owner) {
   Link& link = links_.at(connection);
   std::vector<protocol::ChannelOffer> offers;
+  const bool may_spill = group_.holdings.may_spill();
   for (const auto& worker : group_.workers) {
-    const auto keys = transport::ChannelKeys::derive(*link.connection, random_id());
+    const auto keys = transport::ChannelKeys::derive(*link.connection,
+                                                     protocol::channel_id(random_id(), may_spill));
     worker->change_port([keys, owner, name = link.connection->client_name()](ReadPort& port) {
       port.add_channel(keys, owner, name);
     });

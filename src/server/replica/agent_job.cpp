@@ -104,6 +104,7 @@ class AgentJob final : public Job {
         return encode_reply(id_, protocol::AgentResult{.corrupt_key = corrupt_key_});
       if (agent_->result_bytes() > kMaxResultBytes) return too_large();
       if (finished()) return begin_finish();
+      if (lane_.is_flash_stalled()) return encode_refusal(id_, DataStatus::kNotServed);
       keys_.empty() ? feed_scanned(table) : feed_named(table);
       return std::nullopt;
     } catch (const agents::Interrupted&) {
@@ -256,7 +257,20 @@ class AgentJob final : public Job {
       if (next_key_ < keys_.size()) prefetch_value(*table, next_key_);
       const Object* object = find_to_read(lane_, *table, hashes_[key], keys_[key]);
       met_stray_ = object != nullptr && object->key() != keys_[key];
-      if (met_stray_ || (object != nullptr && !feed(hashes_[key], *object))) return;
+      if (met_stray_) return;
+      if (object == nullptr) continue;
+      object = lane_.load(*object, Access::kAlone);
+      if (object == nullptr) return await_values(*table);
+      if (!feed(hashes_[key], *object)) return;
+    }
+  }
+
+  /// Steps back, and asks flash for all that has been looked ahead at.
+  void await_values(const Table& table) {
+    for (prefetched_ = std::max(prefetched_, next_key_--); prefetched_ < hashes_.size();
+         ++prefetched_) {
+      const Object* object = table.find(hashes_[prefetched_], keys_[prefetched_]);
+      if (object != nullptr && !lane_.prefetch(*object, Access::kAlone)) return;
     }
   }
 
@@ -276,7 +290,7 @@ class AgentJob final : public Job {
   /// The parts that the agent will probably read load while it works on the object before.
   void prefetch_value(const Table& table, std::size_t key) {
     const Object* object = table.find(hashes_[key], keys_[key]);
-    if (object == nullptr || object->value_bytes() > kMaxChunkBytes) return;
+    if (object == nullptr || object->value_bytes() > kMaxChunkBytes || object->spilled()) return;
     describe(hashes_[key], *object, value_);
     if (selective_ != nullptr) return selective_->prefetch(value_);
     object->visit_value([](std::string_view part) { prefetch_bytes(part.data(), part.size()); });
@@ -331,6 +345,7 @@ class AgentJob final : public Job {
   std::unique_ptr<Agent> agent_;
   agents::SelectiveAgent* selective_ = nullptr;  // The same agent, if it is of that kind.
   std::size_t next_key_ = 0;
+  std::size_t prefetched_ = 0;
   std::vector<std::uint64_t> hashes_;  // Of the keys that have been looked ahead at.
   std::uint64_t fed_bytes_ = 0;
   agents::StoredValue value_;

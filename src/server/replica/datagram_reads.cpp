@@ -73,6 +73,27 @@ void DatagramReads::find_objects() {
   pieces.fetch();
 }
 
+bool DatagramReads::load_values(std::size_t number, Lane& lane) {
+  if (looked_up_ < lookups_.size()) find_objects();
+  const Request& request = requests_[number];
+  bool has_all = true;
+  std::size_t bytes = 0;
+  for (Wanted& wanted : std::span(wanted_).subspan(request.first, request.count)) {
+    const Object::Header is = wanted.header;
+    if (!is.spilled || is.value_bytes > protocol::kMaxDatagramValueBytes) continue;
+    if ((bytes += is.value_bytes) > protocol::kMaxReadReplyBytes) break;
+    if (const Object* loaded = lane.load(*wanted.object, Access::kAlone)) {
+      wanted.object = loaded;
+      wanted.header = loaded->header();
+    } else if (lane.is_flash_stalled()) {
+      wanted.tables = nullptr;
+    } else {
+      has_all = false;
+    }
+  }
+  return has_all;
+}
+
 std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal signal) {
   if (looked_up_ < lookups_.size()) find_objects();
   const Request& request = requests_[number];
@@ -101,6 +122,8 @@ void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, std::size_t numb
     reply.add_found(stand_in_checksum(lookups_[number].hash), {});
   } else if (is.value_bytes > protocol::kMaxDatagramValueBytes) {
     reply.add_too_large(is.value_bytes);
+  } else if (is.spilled) {
+    reply.add_status(ReadStatus::kDeferred);
   } else {
     reply.add_found(object->checksum(), object->value(is, gathered_));
   }

@@ -24,6 +24,9 @@ class DatagramReads {
   /// Returns the request's number in the batch, or nothing if it is malformed.
   std::optional<std::size_t> add(const Owner& owner, std::string_view request);
 
+  /// For a server with flash, before `answer`. False if a value is on its way: the request should
+  /// then be added to a later batch.
+  bool load_values(std::size_t number, Lane& lane);
   /// The view lasts until the next call.
   std::string_view answer(std::size_t number, protocol::LoadSignal signal);
 

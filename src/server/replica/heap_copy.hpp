@@ -69,8 +69,11 @@ class HeapCopy {
   void count_page() { pages_.fetch_add(1, std::memory_order_relaxed); }
   /// The sums since the last call.
   protocol::Traffic take_traffic() {
+    was_read_ = reads_ != 0 || pages_ != 0;
     return {reads_.exchange(0), writes_.exchange(0), pages_.exchange(0)};
   }
+  /// Whether it has been read since the call of `take_traffic` before the last.
+  bool is_being_read() const { return was_read_ || reads_ != 0 || pages_ != 0; }
   /// Starts to load what every report on the server touches here.
   void prefetch_for_reports() const {
     prefetch_for_write(this);
@@ -130,6 +133,7 @@ class HeapCopy {
   std::atomic<std::uint64_t> reads_{0};
   std::atomic<std::uint64_t> writes_{0};
   std::atomic<std::uint64_t> pages_{0};
+  std::atomic<bool> was_read_{false};
 
   alignas(kCacheLineBytes) Ledger& ledger_;
   Store& store_;

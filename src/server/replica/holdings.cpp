@@ -35,6 +35,21 @@ std::uint64_t Holdings::total(WorkerCounts::Count WorkerCounts::* count) const {
   return sum;
 }
 
+std::optional<protocol::FlashReport> Holdings::flash_report() {
+  const FlashSpace* space = store_.flash();
+  if (space == nullptr) return std::nullopt;
+  protocol::FlashReport report{.memory_bytes = space->options().memory_bytes,
+                               .memory_used_bytes = store_.budget().held_bytes(),
+                               .spilled_bytes = store_.total(&LaneFlash::spilled_bytes),
+                               .preferred_objects = store_.total(&LaneFlash::preferred_stubs)};
+  for (std::size_t worker = 0; worker < worker_count(); ++worker) {
+    const LaneFlash& flash = *store_.lane(worker).flash();
+    report.reads += flash.reader.reads();
+    report.written_bytes += flash.writer.written_bytes();
+  }
+  return report;
+}
+
 std::shared_ptr<HeapCopy> Holdings::offer(Lane& lane, const protocol::HeapRecord& record) {
   std::shared_ptr<HeapCopy> heap = find(record.heap);
   if (!is_usable(record, heap.get())) return heap;

@@ -66,13 +66,25 @@ class Holdings {
   std::uint64_t capacity_bytes() const { return capacity_bytes_; }
   /// Of the whole process.
   std::uint64_t memory_bound_bytes() {
-    return store_.budget().plan().bound_bytes + (archive_ != nullptr ? kDiskBufferBytes : 0);
+    return store_.budget().plan().bound_bytes + (archive_ != nullptr ? kDiskBufferBytes : 0) +
+           (store_.flash() != nullptr ? worker_count() * kFlashBufferBytes : 0);
   }
+  /// Whether it holds more, when full, than fits in its memory.
+  bool may_spill() const {
+    return store_.flash() != nullptr && store_.flash()->options().memory_bytes < capacity_bytes_;
+  }
+  /// Empty with no flash.
+  std::optional<protocol::FlashReport> flash_report();
   Store& store() { return store_; }
   Ledger& ledger() { return ledger_; }
   FillBoard& fills() { return fills_; }
   ReaderPlaces& reader_places() { return reader_places_; }
   std::size_t worker_count() const { return counts_.size(); }
+  /// A server may hold only every nth shard, so the shares go by a hash.
+  bool is_workers_share(std::size_t worker, protocol::HeapId heap,
+                        protocol::ShardIndex shard) const {
+    return protocol::container_seed(heap, shard) % worker_count() == worker;
+  }
   WorkerCounts& counts(std::size_t worker) { return counts_[worker]; }
   std::uint64_t total(WorkerCounts::Count WorkerCounts::* count) const;
 

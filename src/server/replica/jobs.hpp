@@ -93,6 +93,25 @@ inline Readable find_readable(const Owner& owner, protocol::ShardIndex shard,
   return {.table = tables->find(container)};
 }
 
+/// Loads the objects of a page that may end early, at a value that is on its way from flash.
+class LoadedRun {
+ public:
+  explicit LoadedRun(Lane& lane) : lane_(lane) {}
+
+  const Object* load(const Object& object) {
+    const Object* loaded = lane_.load(object, Access::kAlone);
+    (loaded != nullptr ? has_any_ : has_missed_) = true;
+    return loaded;
+  }
+  /// The page would be empty, so it must be made again later.
+  bool is_blocked() const { return has_missed_ && !has_any_; }
+
+ private:
+  Lane& lane_;
+  bool has_any_ = false;
+  bool has_missed_ = false;
+};
+
 /// Gives a stray only if the key cannot be restored to it.
 inline const Object* find_to_read(Lane& lane, Table& table, std::uint64_t hash,
                                   std::string_view key) {

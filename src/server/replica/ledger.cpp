@@ -15,6 +15,8 @@ constexpr std::int64_t kSpareShareDivisor = 8;
 constexpr std::int64_t kOverdraftDivisor = 64;
 // This share of the unused capacity absorbs overhead too, so a server with room reports none.
 constexpr std::int64_t kUnusedShareDivisor = 8;
+// Of the memory of a server with flash. The rest holds new values until they have spilled.
+constexpr std::int64_t kSoldPercent = 90;
 
 /// What the allowance of a tenant or a heap has left, if it has one.
 template <class Key>
@@ -37,7 +39,12 @@ protocol::Balance balance_of(const Ledger::Totals& totals) {
 }  // namespace
 
 Ledger::Ledger(Store& store, std::uint64_t capacity_bytes)
-    : store_(store), capacity_bytes_(capped(capacity_bytes)), limit_bytes_(capacity_bytes_) {}
+    : store_(store),
+      capacity_bytes_(capped(capacity_bytes)),
+      margin_bytes_(capped(store.budget().plan().held_bytes) -
+                    capped(store.flash() != nullptr ? store.flash()->options().memory_bytes
+                                                    : capacity_bytes)),
+      limit_bytes_(capacity_bytes_) {}
 
 Ledger::Account Ledger::open(const std::string& tenant, protocol::HeapId heap) {
   const std::lock_guard hold(lock_);
@@ -83,6 +90,8 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     room = std::max((room + absorbed) / (kUnusedShareDivisor + 1) * kUnusedShareDivisor,
                     room + std::min<std::int64_t>(firm_slack() + overhead(), 0));
   }
+  if (store_.flash() != nullptr)
+    room = std::min(room, sold_memory_bytes() - unspillable_bytes() - totals_.credit_bytes);
   const std::int64_t quota_room =
       room_under(tenant_limits_, account.tenant, *account.tenant_totals);
   const std::int64_t others_credit =
@@ -216,10 +225,9 @@ bool Ledger::has_room_to_keep() {
 
 std::optional<std::uint64_t> Ledger::overload_bytes() {
   const std::lock_guard hold(lock_);
-  const std::int64_t margin = capped(store_.budget().plan().held_bytes) - capacity_bytes_;
-  const bool fits = totals_.used_bytes <=
-                        capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) + (margin / 8) ||
-                    store_.budget().room_to_hold() > margin / 2;
+  const bool fits = totals_.used_bytes <= capacity_bytes_ + (capacity_bytes_ / kOverdraftDivisor) +
+                                              (margin_bytes_ / 8) ||
+                    store_.budget().room_to_hold() > margin_bytes_ / 2;
   return fits ? std::nullopt : std::optional<std::uint64_t>(totals_.used_bytes);
 }
 
@@ -250,8 +258,7 @@ Ledger::Strain Ledger::strain(bool filling) {
 bool Ledger::has_ample_room_for_tombstones() {
   const std::lock_guard hold(lock_);
   const std::int64_t unsold = limit_bytes_ - committed_bytes() + overhead();
-  const std::int64_t margin = capped(store_.budget().plan().held_bytes) - capacity_bytes_;
-  return (margin / 8) - firm_slack() < std::max<std::int64_t>(unsold / 4, 0);
+  return (margin_bytes_ / 8) - firm_slack() < std::max<std::int64_t>(unsold / 4, 0);
 }
 
 std::uint64_t Ledger::overhead_bytes() {
@@ -284,6 +291,18 @@ std::int64_t Ledger::overhead() const {
       {-slack(), std::min(kept_for_silent_bytes_.load(), -firm_slack()), 0});
 }
 
+std::int64_t Ledger::unspillable_bytes() const {
+  const std::uint64_t spillable =
+      std::min(store_.total(&LaneFlash::spillable_bytes), store_.flash()->room_bytes());
+  return capped(store_.budget().held_bytes()) - capped(spillable) - expected_bytes_ -
+         (margin_bytes_ / 2);
+}
+
+std::int64_t Ledger::sold_memory_bytes() const {
+  const std::int64_t memory_bytes = capped(store_.flash()->options().memory_bytes);
+  return memory_bytes >= capacity_bytes_ ? memory_bytes : memory_bytes / 100 * kSoldPercent;
+}
+
 // Credit will be spent, so what it would absorb is not counted on.
 std::int64_t Ledger::slack() const {
   const std::int64_t unused = capacity_bytes_ - totals_.used_bytes - totals_.credit_bytes -
@@ -296,8 +315,13 @@ std::int64_t Ledger::firm_slack() const {
   const MemoryBudget& budget = store_.budget();
   const std::int64_t footprints =
       totals_.used_bytes + capped(store_.discarded_bytes()) + store_.lent_bytes();
-  return ((capped(budget.plan().held_bytes) - capacity_bytes_) / 2) + footprints + expected_bytes_ -
-         capped(budget.held_bytes());
+  const std::int64_t slack =
+      (margin_bytes_ / 2) + footprints + expected_bytes_ - capped(budget.held_bytes());
+  if (store_.flash() == nullptr) return slack;
+  const auto unspillable_as_footprint = static_cast<std::int64_t>(
+      __int128_t{unspillable_bytes()} * capacity_bytes_ / sold_memory_bytes());
+  return std::min(slack - capped(store_.total(&LaneFlash::spilled_bytes)),
+                  footprints - unspillable_as_footprint);
 }
 
 }  // namespace farheap::server

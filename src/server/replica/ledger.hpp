@@ -5,6 +5,10 @@
 //
 // Real memory can outgrow the footprints: tails, tombstones, heaps and connections have none. What
 // the server's margin cannot absorb of that is overhead, and counts as used.
+//
+// With flash, what is used is the larger of two shares: the footprints' of the capacity, and that
+// of the memory which cannot spill. No credit is granted that the rest of the memory could not
+// hold.
 #pragma once
 
 #include <algorithm>
@@ -135,8 +139,14 @@ class Ledger {
   /// The part of that which no sale or repair will take away.
   std::int64_t firm_slack() const;
 
+  /// The memory that spilling could not free, less half of the margin, and the most that may be.
+  /// Both are only for a server with flash.
+  std::int64_t unspillable_bytes() const;
+  std::int64_t sold_memory_bytes() const;
+
   Store& store_;
   const std::int64_t capacity_bytes_;
+  const std::int64_t margin_bytes_;  // What may be held beyond the footprints that fit in memory.
   std::atomic<std::int64_t> expected_bytes_{0};
   std::atomic<std::int64_t> refused_bytes_{0};
   std::atomic<std::int64_t> kept_for_silent_bytes_{0};

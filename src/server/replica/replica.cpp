@@ -36,6 +36,7 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
   if (Archive* archive = holdings.archive()) {
     checkpointer_.emplace(archive->log(), holdings, lane_, outputs, upkeep_);
   }
+  if (lane_.flash() != nullptr) spiller_.emplace(holdings, worker, outputs);
   lane_.enter();
 }
 
@@ -99,6 +100,7 @@ void Replica::tick(Instant now) {
       follow(heap, *heap->record());
   }
   if (checkpointer_) checkpointer_->tick(now);
+  if (spiller_) spiller_->tick(now);
   filler_.tick(now);
   scrubber_.tick(now);
   releaser_.tick(now);
@@ -122,6 +124,10 @@ bool Replica::work(bool streams_idle, bool with_jobs) {
   if (streams_idle) note(filler_.use_idle_time());
   note(upkeep_.step(lane_));
   if (checkpointer_) note(checkpointer_->step());
+  if (spiller_) {
+    note(spiller_->step());
+    note(resume_after_flash());
+  }
   lane_.quiesce();
   note(lane_.tidy([this] { outputs_.serve_reads(); }));
   if (with_jobs) note(run_job(jobs_, worked));
@@ -242,7 +248,8 @@ void Replica::answer_held_greetings() {
 
 bool Replica::run_job(JobQueue& jobs, bool other_work) {
   std::optional<JobQueue::Finished> finished;
-  const bool worked = jobs.step(outputs_, other_work, finished);
+  // Flash is polled, and what it has given is freed, only between slices.
+  const bool worked = jobs.step(outputs_, other_work || spiller_, finished);
   if (!finished) return worked;
   if (finished->connection != kCoordinators) {
     // Every job of an owner is a read.

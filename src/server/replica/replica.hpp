@@ -20,6 +20,7 @@
 #include "server/replica/releaser.hpp"
 #include "server/replica/scrubber.hpp"
 #include "server/replica/snapshot_readers.hpp"
+#include "server/replica/spiller.hpp"
 #include "server/replica/stream_writer.hpp"
 #include "transport/credentials.hpp"
 
@@ -46,7 +47,13 @@ class Replica {
   bool wants_ticks() const {
     return filler_.wants_ticks() || read_through_.wants_ticks() || releaser_.wants_ticks() ||
            comparer_.wants_ticks() || readers_.wants_ticks() || lane_.awaits_others() ||
-           !held_greetings_.empty() || (checkpointer_ && checkpointer_->wants_ticks());
+           !held_greetings_.empty() || (checkpointer_ && checkpointer_->wants_ticks()) ||
+           (spiller_ && spiller_->wants_ticks());
+  }
+  /// Then `work` must be called again soon, whatever it has returned.
+  bool awaits_flash() const {
+    return spiller_ && (lane_.flash()->reader.is_busy() || lane_.flash()->writer.is_busy() ||
+                        !awaiting_flash_.empty());
   }
   /// Does a few microseconds of long requests and upkeep. Call it until it returns false.
   /// Repairs give way unless the streams have nothing waiting.
@@ -119,6 +126,9 @@ class Replica {
   bool pull_first(const Call& call, const Request& request);
   void resume_reads();
   void mend_from_other_copies(const Call& call, const protocol::Mend& mend);
+  /// Serves the request again once flash has given something.
+  void await_flash(const Call& call);
+  bool resume_after_flash();
   void serve_reader(const Call& call, const protocol::DataRequest& request);
   void welcome(const Call& call);
   protocol::DataStatus greet_owner(Peer& peer, const protocol::Hello& hello);
@@ -161,6 +171,9 @@ class Replica {
   Comparer comparer_{holdings_, outputs_, merger_};
   SyncGate gate_{holdings_.archive()};
   std::optional<Checkpointer> checkpointer_;
+  std::optional<Spiller> spiller_;
+  std::vector<ReadThrough::Request> awaiting_flash_;
+  std::uint64_t flash_progress_ = 0;
   bool follows_restored_heaps_;  // At its first tick.
   JobQueue jobs_{budget_};
   JobQueue plug_in_jobs_{budget_};  // Apart, so that one that hangs holds up no scan or query.

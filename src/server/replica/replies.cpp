@@ -136,7 +136,7 @@ void PageEncoder::add_stray(protocol::ContainerId container, const Object& objec
 void PageEncoder::add_scanned(const Object& object, bool keys_only) {
   count_item();
   WireWriter out(frame_.bytes());
-  out.put(object.checksum());
+  out.put(keys_only && object.spilled() ? 0 : object.checksum());
   out.put(object.key());
   out.put(keys_only ? 0 : object.value_bytes());
   if (!keys_only) frame_.append_value(pool_, object);

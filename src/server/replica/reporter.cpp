@@ -169,6 +169,7 @@ protocol::Heartbeat Reporter::totals() const {
                            .objects_written = holdings_.total(&WorkerCounts::objects_written),
                            .repaired_bytes = holdings_.total(&WorkerCounts::repaired_bytes),
                            .busy_percent = busy_percent_};
+  beat.flash = holdings_.flash_report();
   beat.disk_failed = holdings_.has_given_up_disk();
   if (!beat.disk_failed) holdings_.fills().report(beat);
   return beat;

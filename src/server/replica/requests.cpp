@@ -19,6 +19,7 @@ constexpr std::uint32_t kMostSectionsOrKeys = 4096;
 constexpr std::uint32_t kMostShards = 65536;
 /// What a waiting agent call keeps for each key, besides the key.
 constexpr std::size_t kBytesPerNamedKey = 64;
+constexpr std::size_t kMostAwaitingFlash = 1024;
 constexpr std::size_t kManyHeldReplies = 16384;
 constexpr std::string_view kNoPlaceForReader =
     "it has as many readers as its capacity and its limit on open files allow";
@@ -204,6 +205,23 @@ void Replica::resume_reads() {
   }
 }
 
+void Replica::await_flash(const Call& call) {
+  if (lane_.is_flash_stalled()) return refuse(call, DataStatus::kNotServed);
+  if (awaiting_flash_.size() == kMostAwaitingFlash) return refuse(call, DataStatus::kNoSpace);
+  awaiting_flash_.push_back({call.connection, call.id, std::string(call.frame), call.pulled});
+}
+
+bool Replica::resume_after_flash() {
+  const std::uint64_t progress = lane_.flash()->reader.progress();
+  if (std::exchange(flash_progress_, progress) == progress || awaiting_flash_.empty()) return false;
+  for (const ReadThrough::Request& request : std::exchange(awaiting_flash_, {})) {
+    if (peers_.contains(request.connection))
+      take_frame(request.connection, request.frame, request.pulled);
+    outputs_.serve_reads();
+  }
+  return true;
+}
+
 void Replica::serve(const Call& call, const protocol::Hello& hello) {
   if (hello.version < protocol::kOldestDataProtocolVersion ||
       hello.version > protocol::kDataProtocolVersion) {
@@ -343,9 +361,13 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
     refuse(call, status);
     return;
   }
-  counts_.objects_read.add(1);
   // A stray fails the owner's checksum.
   const Object* object = table != nullptr ? find_to_read(lane_, *table, hash, read.key) : nullptr;
+  if (object != nullptr) {
+    object = lane_.load(*object, Access::kAlone);
+    if (object == nullptr) return await_flash(call);
+  }
+  counts_.objects_read.add(1);
   if (!owner.heap->is_owner(owner.epoch)) {
     refuse(call, DataStatus::kFenced);
   } else if (object == nullptr || object->erased()) {
@@ -432,11 +454,13 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
   std::optional<std::uint64_t> cursor = request.cursor & ~protocol::ReadTail::kWeighsView;
   const bool weighs_view = cursor != request.cursor;
   bool is_out_of_view = false;
+  LoadedRun run(lane_);
   const DataStatus status = shard.read_tail(
       lane_, {owner.epoch, request.shard_epoch}, cursor,
       [&](protocol::ContainerId container, const Object& object, protocol::Version version) {
-        if (page.holds(page_bytes_)) return false;
-        page.add_stored(container, object, version);
+        const Object* loaded = page.holds(page_bytes_) ? nullptr : run.load(object);
+        if (loaded == nullptr) return false;
+        page.add_stored(container, *loaded, version);
         is_out_of_view = is_out_of_view || version.owner_epoch < progress.first_owner_in_view;
         return true;
       });
@@ -445,6 +469,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
     refuse(call, status);
     return;
   }
+  if (run.is_blocked()) return await_flash(call);
   if (is_out_of_view && !weighs_view && awaits_saved_writes(*owner.heap->record(), request.shard))
     return refuse(call, DataStatus::kNotServed, protocol::ReadTail::kOutOfView);
   send(call.connection, page.finish(cursor, progress.first_owner_in_view));
@@ -500,13 +525,15 @@ void Replica::serve(const Call& call, const protocol::PullTail& pull) {
     return refuse(call, DataStatus::kNoSpace);
   PageEncoder page = PageEncoder::object_page(holdings_.store().pages(), call.id, {});
   std::optional<std::uint64_t> cursor = pull.cursor;
+  LoadedRun run(lane_);
   heap->shard(pull.copy.shard)
       .read_newer(lane_, pull.above, cursor,
                   [&](protocol::ContainerId container, const Object& object) {
-                    if (page.holds(page_bytes_)) return false;
-                    page.add_stored(container, object);
-                    return true;
+                    const Object* loaded = page.holds(page_bytes_) ? nullptr : run.load(object);
+                    if (loaded != nullptr) page.add_stored(container, *loaded);
+                    return loaded != nullptr;
                   });
+  if (run.is_blocked()) return await_flash(call);
   send(call.connection, page.finish(cursor, protocol::ContainerId{0}));
 }
 

@@ -51,13 +51,11 @@ bool Scrubber::begin_next_copy() {
   if (found == heaps->end()) return false;
   HeapCopy& heap = **found;
   if (std::exchange(next_heap_, heap.id()) != heap.id()) next_shard_ = 0;
-  // A server may hold only every nth shard, so the shares go by a hash.
-  const auto is_own = [&](protocol::ShardIndex shard) {
-    return protocol::container_seed(heap.id(), shard) % holdings_.worker_count() == worker_;
-  };
   while (next_shard_ < heap.shard_count()) {
     const protocol::ShardIndex shard = next_shard_++;
-    if (!is_own(shard) || heap.shard(shard).readable() == nullptr) continue;
+    if (!holdings_.is_workers_share(worker_, heap.id(), shard) ||
+        heap.shard(shard).readable() == nullptr)
+      continue;
     copy_.emplace(Copy{*found, shard, ShardWalk(lane_, heap.shard(shard), 0, 0), {}});
     return true;
   }

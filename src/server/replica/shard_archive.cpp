@@ -31,6 +31,7 @@ void ShardCopy::log_run(protocol::Version saved_before, std::int64_t undo_bytes,
 }
 
 void ShardCopy::merge_alone(Lane& lane, const ContainerWrite& change, Merging& merging) {
+  FARHEAP_CHECK(!log_ || change.write.stub == nullptr);
   if (log_) log_->merged({merging.force ? Cause::kForce : Cause::kFill, saved_}, {&change, 1});
   merge(lane, change, merging);
 }

@@ -35,6 +35,17 @@ bool replaces(const ContainerWrite& change, protocol::ContainerId container, con
   return change.write.key == object.key();
 }
 
+/// The one place where a worker waits for flash: the log needs the value that a corrupt, unsaved
+/// write has replaced, and nobody would ask again. It gives up after about a tenth of a second.
+const Object* load_at_once(Lane& lane, const Object& object) {
+  constexpr int kMostPolls = 1 << 20;
+  for (int polls = 0; polls < kMostPolls; ++polls) {
+    if (const Object* loaded = lane.load(object, Access::kAlone)) return loaded;
+    lane.flash()->reader.poll();
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::vector<HashedObject> ShardCopy::list_objects(protocol::ContainerId container,
@@ -176,6 +187,8 @@ Applied ShardCopy::put_back_replaced(Lane& lane, const Damage& damage) {
   if (!found || found->stray) return {};
   const Object* kept = find_replaced(damage.container, *found->object);
   if (kept == nullptr) return put_back(lane, damage.container, *found, nullptr);
+  if (log_) kept = load_at_once(lane, *kept);
+  if (kept == nullptr) return {};
   const std::string key(found->object->key());
   std::string scratch;
   const ContainerWrite older{damage.container, write_again(found->hash, key, *kept, scratch)};

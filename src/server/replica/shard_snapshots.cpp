@@ -47,6 +47,22 @@ bool repeats_earlier_key(const std::vector<HashedObject>& objects, std::size_t i
   return false;
 }
 
+/// Loads the first object, and any others of its hash. If they must wait, it asks for the rest too.
+bool load_same_hash(Lane& lane, std::span<HashedObject> objects) {
+  for (HashedObject& found : objects) {
+    if (found.hash != objects.front().hash) break;
+    const Object* loaded = lane.load(*found.object, Access::kInWalk);
+    if (loaded == nullptr) {
+      for (const HashedObject& later : objects) {
+        if (!lane.prefetch(*later.object, Access::kInWalk)) break;
+      }
+      return false;
+    }
+    found.object = loaded;
+  }
+  return true;
+}
+
 /// A large value takes its size twice: it is gathered in one stretch, and then stored.
 std::optional<MemoryBudget::Charge> reserve_copy(MemoryBudget& budget, const Object& object) {
   const std::size_t bytes = object.footprint();
@@ -213,6 +229,11 @@ SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::Container
     // No cursor can lie between two keys with one hash.
     const bool may_end = index == 0 || found.hash != objects[index - 1].hash;
     if (found.hash == end || (may_end && (!wants_more || take.ends_before(found)))) {
+      end = found.hash;
+      break;
+    }
+    if (may_end && take.needs_values && lane.flash() != nullptr &&
+        !load_same_hash(lane, std::span(objects).subspan(index))) {
       end = found.hash;
       break;
     }

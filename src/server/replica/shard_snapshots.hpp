@@ -36,6 +36,8 @@ class ShardSnapshots {
   struct Take {
     absl::FunctionRef<bool(const HashedObject&)> ends_before;
     absl::FunctionRef<bool(const Object&)> add;
+    /// If not, it may be given stubs.
+    bool needs_values = true;
   };
 
   ShardSnapshots(Store& store, protocol::HeapId heap, HashRange range)

@@ -33,6 +33,13 @@ Object* make_stand_in(Lane& lane, std::uint64_t hash, std::string_view key,
 
 Write write_again(std::uint64_t hash, std::string_view key, const Object& kept,
                   std::string& scratch) {
+  if (const Object::Header is = kept.header(); is.spilled) {
+    return {.hash = hash,
+            .key = key,
+            .value = unread_value(is.value_bytes),
+            .version = is.version,
+            .stub = &kept};
+  }
   return {.hash = hash,
           .key = key,
           .value = kept.value(scratch),

@@ -23,13 +23,13 @@ class ShardWalk {
         walk_(lane, pull.from.from_hash, pull.until_hash) {}
 
   /// Returns false once everything has been offered.
-  template <class Take>
-  bool step(const TableMap& tables, Take&& take) {
+  template <class Take, class NeedsValue = AlwaysNeedsValue>
+  bool step(const TableMap& tables, Take&& take, NeedsValue needs_value = {}) {
     Table* table = tables.find(container_);
     drop_ = table == nullptr && whole_ ? shard_.find_unsaved_drop(container_)
                                        : ShardCopy::UnsavedDrop{};
     table_ = table != nullptr ? table : drop_.table;
-    walk_.step(table_, take);
+    walk_.step(table_, take, needs_value);
     if (!walk_.ended()) return true;
     const auto next =
         container_ == last_container_ ? std::nullopt : shard_.first_container_from(container_ + 1);
@@ -54,6 +54,7 @@ class ShardWalk {
   /// A repair's pull also gets the objects that an unsaved drop has erased, to take it back with.
   const ShardCopy::UnsavedDrop& drop() const { return drop_; }
   bool is_stretch() const { return !whole_; }
+  Lane& lane() const { return lane_; }
   const Walk& within() const { return walk_; }
 
  private:

@@ -47,9 +47,9 @@ class SnapshotJob final : public Job {
       page_.add_scanned(object, request_.keys_only);
       return !page_.holds(page_bytes_);
     };
-    const SnapshotRead outcome =
-        heap_->shard(request_.shard)
-            .read_snapshot(lane_, snapshot_, request_.container, cursor_, {ends_before, add});
+    const SnapshotRead outcome = heap_->shard(request_.shard)
+                                     .read_snapshot(lane_, snapshot_, request_.container, cursor_,
+                                                    {ends_before, add, !request_.keys_only});
     if (auto refusal = refusal_of_snapshot_read(id_, outcome, cursor_ == request_.from_hash))
       return *std::move(refusal);
     if (outcome == SnapshotRead::kOk && cursor_ && !is_cut_short && !page_.holds(page_bytes_))
@@ -86,9 +86,9 @@ class TallyJob final : public Job {
       tally_.add(filter_, object.key(), object.value_bytes());
       return true;
     };
-    const SnapshotRead outcome =
-        heap_->shard(stretch_.shard)
-            .read_snapshot(lane_, snapshot_, stretch_.container, cursor_, {ends_before, add});
+    const SnapshotRead outcome = heap_->shard(stretch_.shard)
+                                     .read_snapshot(lane_, snapshot_, stretch_.container, cursor_,
+                                                    {ends_before, add, false});
     if (auto refusal = refusal_of_snapshot_read(id_, outcome, cursor_ == stretch_.from_hash))
       return *std::move(refusal);
     if (outcome == SnapshotRead::kOk && cursor_ && ++steps_ < kMostSteps) return std::nullopt;

@@ -13,6 +13,10 @@
 
 namespace farheap::server {
 
+struct AlwaysNeedsValue {
+  bool operator()(const Object& /*object*/) const { return true; }
+};
+
 class Walk {
  public:
   /// With `until_hash`, the walk ends there, and that is then its cursor.
@@ -21,9 +25,10 @@ class Walk {
       : lane_(&lane), from_(from_hash), until_(until_hash), unlisted_(from_hash) {}
 
   /// Offers objects and tombstones in hash order to `take(HashedObject)`, for a few microseconds or
-  /// until that returns false. A null table is an empty one.
-  template <class Take>
-  void step(Table* table, Take&& take) {
+  /// until that returns false, or a value must come from flash. A null table is an empty one.
+  /// Only an object for which `needs_value` is false may be offered as a stub.
+  template <class Take, class NeedsValue = AlwaysNeedsValue>
+  void step(Table* table, Take&& take, NeedsValue needs_value = {}) {
     if (table == nullptr) {
       pending_.clear();
       next_ = 0;
@@ -45,6 +50,10 @@ class Walk {
           return list_again_from(item.hash);
         }
       }
+      if (lane_->flash() != nullptr && needs_value(*found.object)) {
+        found.object = lane_->load(*found.object, Access::kInWalk);
+        if (found.object == nullptr) return await_values(*table, needs_value);
+      }
       bytes += found.object->value_bytes() + kBytesPerObject;
       if (!take(found)) return;
     }
@@ -58,6 +67,8 @@ class Walk {
   std::optional<std::uint64_t> next_scan() const {
     return next_ == pending_.size() ? unlisted_ : std::nullopt;
   }
+  /// Whether the other copy should be asked instead.
+  bool is_flash_stalled() const { return lane_->is_flash_stalled(); }
   bool ended() const { return cursor() == until_; }
   /// False between two keys with the same hash, which no cursor could tell apart.
   bool can_stop() const {
@@ -85,6 +96,8 @@ class Walk {
 
   void list(const Table& table);
   void list_again_from(std::uint64_t hash);
+  /// Steps back, and asks flash for all that has been listed.
+  void await_values(const Table& table, absl::FunctionRef<bool(const Object&)> needs_value);
 
   Lane* lane_;
   std::uint64_t from_;
@@ -95,6 +108,7 @@ class Walk {
   std::vector<Pending> pending_;
   std::string keys_;
   std::size_t next_ = 0;
+  std::size_t prefetched_ = 0;
 };
 
 }  // namespace farheap::server

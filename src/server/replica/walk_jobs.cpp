@@ -32,8 +32,10 @@ class ScanJob final : public Job {
     if (walk_.ended() || (page_.holds(page_bytes_) && walk_.can_stop())) {
       return page_.finish(walk_.cursor());
     }
+    if (walk_.is_flash_stalled() && !request_.keys_only)
+      return encode_refusal(id_, DataStatus::kNotServed);
     bool blocked = false;
-    walk_.step(table, [&](const HashedObject& found) {
+    const auto take = [&](const HashedObject& found) {
       if (found.object->erased()) return true;
       if (found.stray) {
         blocked = !walk_.end_before(found);
@@ -46,7 +48,8 @@ class ScanJob final : public Job {
       last_hash_ = found.hash;
       page_.add_scanned(*found.object, request_.keys_only);
       return !page_.holds(page_bytes_);
-    });
+    };
+    walk_.step(table, take, [this](const Object& /*object*/) { return !request_.keys_only; });
     if (blocked) return encode_corrupt_key_refusal(id_);
     return std::nullopt;
   }
@@ -77,10 +80,11 @@ class CountJob final : public Job {
     const auto [status, table] = find_readable(owner_, request_.shard, request_.container, pulled_);
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     bool sure = true;
-    walk_.step(table, [&](const HashedObject& found) {
+    const auto take = [&](const HashedObject& found) {
       sure = !found.stray || found.object->erased();
       return sure;
-    });
+    };
+    walk_.step(table, take, [](const Object& /*object*/) { return false; });
     if (!sure) return encode_corrupt_key_refusal(id_);
     if (!walk_.ended()) return std::nullopt;
     return encode_reply(id_, protocol::CountResult{table != nullptr ? table->live_count() : 0});
@@ -117,10 +121,13 @@ class PullJob final : public Job {
     if (!may_use(PageEncoder::memory_for(page_bytes_)))
       return encode_refusal(id_, DataStatus::kNoSpace);
     std::size_t offers = 0;
-    const bool more = walk_.step(*tables, [&](const HashedObject& offered) {
+    const auto is_wanted = [this](const Object& object) {
+      return !above_ || object.version() > *above_;
+    };
+    const auto take = [&](const HashedObject& offered) {
       // Listing the objects takes as long as copying them.
       if (offers++ == 0) outputs_.serve_reads();
-      if (above_ && offered.object->version() <= *above_) {
+      if (!is_wanted(*offered.object)) {
         ++skipped_;
         return !is_full();
       }
@@ -137,19 +144,23 @@ class PullJob final : public Job {
         unsaved_[walk_.container()].emplace(object.key(), object.version());
       }
       return !page_.holds(page_bytes_);
-    });
-    if (more && (!is_full() || !walk_.within().can_stop())) {
+    };
+    if (!has_walked_ && walk_.step(*tables, take, is_wanted) &&
+        (!is_full() || !walk_.within().can_stop())) {
       return std::nullopt;
     }
+    has_walked_ = true;
     // Or a stretch would seem to show that this copy never had what an unsaved drop has erased.
     if (walk_.is_stretch() && tables->find(walk_.container()) == nullptr) {
       const ShardCopy::UnsavedDrop drop = shard_.find_unsaved_drop(walk_.container());
       if (drop.table != nullptr) add_drop(drop);
     }
+    bool awaits_flash = false;
     if (!unsaved_.empty()) {
       shard_.read_replaced(unsaved_, protocol::kPageBytes,
-                           [this](const auto& replaced) { add_replaced(replaced); });
+                           [&](const auto& replaced) { awaits_flash = !add_replaced(replaced); });
     }
+    if (awaits_flash) return std::nullopt;
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
@@ -181,21 +192,33 @@ class PullJob final : public Job {
   }
 
   /// Adds all or none. The puller asks for what is left out at the end of its fill.
-  void add_replaced(const ShardCopy::Replaced& replaced) {
+  /// False while some are on their way from flash.
+  bool add_replaced(ShardCopy::Replaced replaced) {
+    constexpr std::size_t kMostFlashBytes = std::size_t{1} << 20;
+    std::size_t flash_bytes = 0;
     std::size_t bytes = 0;
     std::size_t copied_bytes = 0;  // Whole pages are only borrowed.
     for (const auto& [container, object] : replaced) {
       bytes += object->value_bytes();
+      if (object->spilled()) flash_bytes += object->value_bytes() + (2 * kFlashPageBytes);
       copied_bytes += std::min<std::size_t>(object->value_bytes(), kPageBytes);
     }
     // Their keys and the page's end take under twice the usual page.
-    if (page_.size() + bytes + (2 * protocol::kPageBytes) > transport::kMaxFrameBytes) return;
+    if (page_.size() + bytes + (2 * protocol::kPageBytes) > transport::kMaxFrameBytes) return true;
+    if (flash_bytes > kMostFlashBytes) return true;
+    bool is_loaded = true;
+    for (auto& [container, object] : replaced) {
+      object = walk_.lane().load(*object, Access::kAlone);
+      is_loaded = is_loaded && object != nullptr;
+    }
+    if (!is_loaded) return false;
     auto charge = heap_->store().budget().try_charge(2 * copied_bytes);
-    if (!charge) return;
+    if (!charge) return true;
     replaced_charge_ = std::move(*charge);
     for (const auto& [container, object] : replaced) page_.add_stored(container, *object);
     const auto& [container, keys] = *unsaved_.begin();
     page_.add_stored({.container = container, .erased = true, .key = keys.begin()->first});
+    return true;
   }
 
   Outputs& outputs_;
@@ -207,6 +230,7 @@ class PullJob final : public Job {
   ShardWalk walk_;
   std::optional<protocol::Version> above_;
   std::size_t skipped_ = 0;
+  bool has_walked_ = false;
   protocol::Version newest_;
   ShardCopy::Names unsaved_;
   MemoryBudget::Charge replaced_charge_;
@@ -215,9 +239,10 @@ class PullJob final : public Job {
 
 class KeptJob final : public Job {
  public:
-  KeptJob(std::uint64_t id, std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
-          std::size_t page_bytes, bool needs_same_epoch = false)
+  KeptJob(Lane& lane, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+          const protocol::Pull& request, std::size_t page_bytes, bool needs_same_epoch = false)
       : Job(heap->store().budget()),
+        lane_(lane),
         id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
@@ -235,19 +260,23 @@ class KeptJob final : public Job {
     PageEncoder page = PageEncoder::object_page(heap_->store().pages(), id_, progress.saved);
     std::optional<std::uint64_t> cursor = request_.from_hash;
     const bool is_held = request_.from_container == protocol::kHeldWrites;
-    is_held ? add_held(shard, cursor, page) : add_kept(shard, cursor, page);
+    if (is_held) add_held(shard, cursor, page);
+    if (!is_held && !add_kept(shard, cursor, page)) return std::nullopt;
     return page.finish(
         cursor, is_held ? protocol::PullNewer::offer(progress.date) : request_.from_container);
   }
 
  private:
-  void add_kept(ShardCopy& shard, std::optional<std::uint64_t>& cursor, PageEncoder& page) const {
+  /// False if its first value is on its way from flash.
+  bool add_kept(ShardCopy& shard, std::optional<std::uint64_t>& cursor, PageEncoder& page) const {
+    LoadedRun run(lane_);
     const bool has_all = shard.read_kept(cursor, [&](const KeyLog::Entry& entry) {
-      if (page.holds(page_bytes_)) return false;
-      page.add_stored(entry.container, entry.key, *entry.replaced);
-      return true;
+      const Object* kept = page.holds(page_bytes_) ? nullptr : run.load(*entry.replaced);
+      if (kept != nullptr) page.add_stored(entry.container, entry.key, *kept);
+      return kept != nullptr;
     });
     if (has_all) page.add_stored({.erased = true});
+    return !run.is_blocked();
   }
 
   void add_held(ShardCopy& shard, std::optional<std::uint64_t>& cursor, PageEncoder& page) const {
@@ -261,6 +290,7 @@ class KeptJob final : public Job {
     });
   }
 
+  Lane& lane_;
   std::uint64_t id_;
   std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
@@ -329,7 +359,7 @@ std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t i
                                    std::size_t page_bytes) {
   if (request.from_container == protocol::kKeptForUndo ||
       request.from_container == protocol::kHeldWrites) {
-    return std::make_unique<KeptJob>(id, std::move(heap), request, page_bytes);
+    return std::make_unique<KeptJob>(lane, id, std::move(heap), request, page_bytes);
   }
   ShardWalk walk(lane, heap->shard(request.shard), request);
   return std::make_unique<PullJob>(outputs, id, std::move(heap), request.shard, std::move(walk),
@@ -351,7 +381,7 @@ std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t i
                                    std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullNewer& request, std::size_t page_bytes) {
   if (request.from.from_container == protocol::kKeptForUndo)
-    return std::make_unique<KeptJob>(id, std::move(heap), request.from, page_bytes, true);
+    return std::make_unique<KeptJob>(lane, id, std::move(heap), request.from, page_bytes, true);
   const protocol::ShardIndex shard = request.from.shard;
   ShardWalk walk(lane, heap->shard(shard), request.from);
   auto job = std::make_unique<PullJob>(outputs, id, std::move(heap), shard, std::move(walk),

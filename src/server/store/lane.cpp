@@ -17,7 +17,9 @@ constexpr std::size_t kUsuallyWaiting = 64;
 
 }  // namespace
 
-Lane::Lane(Store& store) : store_(store), arena_(store.pages_) {}
+Lane::Lane(Store& store) : store_(store), arena_(store.pages_) {
+  if (store.flash_) flash_ = std::make_unique<LaneFlash>(*store.flash_);
+}
 
 Lane::~Lane() = default;
 
@@ -29,6 +31,7 @@ void Lane::enter() {
 }
 
 void Lane::quiesce() {
+  if (loaded_bytes_ != 0) free_loaded();
   if (!open_.empty()) open_.epoch = store_.epoch_.fetch_add(1) + 1;
   const std::uint64_t now = store_.epoch_.load(std::memory_order_acquire);
   if (epoch_.load(std::memory_order_relaxed) != now) epoch_.store(now, std::memory_order_release);
@@ -86,6 +89,9 @@ void Lane::reclaim(Retired& retired) {
   Arena::free(store_.pages_, retired.slots);
   retired.slots.clear();
   retired.others.clear();
+  for (const auto& [place, value_bytes] : retired.records)
+    flash_->space.release(place, record_bytes(value_bytes));
+  retired.records.clear();
   for (auto& table : retired.tables) discarded_.push_back(std::move(table));
   retired.tables.clear();
 }

@@ -11,10 +11,13 @@
 #include <deque>
 #include <memory>
 #include <memory_resource>
+#include <utility>
 #include <vector>
 
 #include "server/store/arena.hpp"
+#include "server/store/lane_flash.hpp"
 #include "server/store/memory_budget.hpp"
+#include "server/store/object.hpp"
 
 namespace farheap::server {
 
@@ -43,6 +46,20 @@ class Lane {
   /// Frees the table's objects over the coming calls to `tidy()`. No new reader may find it.
   void discard(std::unique_ptr<Table> table);
 
+  /// Null if the server has none.
+  LaneFlash* flash() const { return flash_.get(); }
+  /// The object itself, or for a stub one with its value, which lasts until the lane quiesces. That
+  /// is corrupt if the value cannot be read. Null while it is on its way: look the key up again.
+  const Object* load(const Object& object, Access access) {
+    return flash_ && object.spilled() ? load_stub(object, access) : &object;
+  }
+  /// Starts what that would wait for. False if too much is under way.
+  bool prefetch(const Object& object, Access access);
+  RecordReader::Result read_record(const Object& stub, Access access);
+  void retire_record(const Object& stub);
+  /// Whether a reader should be sent to the other copy.
+  bool is_flash_stalled() const { return flash_ && flash_->reader.is_stalled(); }
+
   /// Does a few microseconds of compaction and freeing. Returns whether there was any to do.
   /// `between` is called after each move, with no lock held.
   bool tidy(absl::FunctionRef<void()> between = [] {});
@@ -59,6 +76,7 @@ class Lane {
     std::vector<Slot*> overwritten;
     std::vector<std::shared_ptr<void>> others;
     std::vector<std::unique_ptr<Table>> tables;
+    std::vector<std::pair<FlashSpace::Place, std::uint32_t>> records;  // Each with a slot.
     MemoryBudget::Charge charge;  // For these lists, if many wait.
 
     bool empty() const {
@@ -70,8 +88,13 @@ class Lane {
   void reclaim(Retired& retired);
   bool compact(absl::FunctionRef<void()> between);
   bool free_discarded();
+  const Object* load_stub(const Object& stub, Access access);
+  void free_loaded();
 
   Store& store_;
+  std::unique_ptr<LaneFlash> flash_;
+  std::vector<Slot*> loaded_;  // No other lane has seen them.
+  std::size_t loaded_bytes_ = 0;
   Arena arena_;
   Retired open_;
   std::deque<Retired> waiting_;

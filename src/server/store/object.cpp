@@ -1,7 +1,6 @@
 #include "server/store/object.hpp"
 
 #include <algorithm>
-#include <atomic>
 #include <bit>
 #include <utility>
 
@@ -75,19 +74,13 @@ void retire_chain(Lane& lane, Piece* first) {
   for (Piece* piece = first; piece != nullptr; piece = piece->next.load()) lane.retire(piece);
 }
 
-[[gnu::always_inline]] inline void Object::set_header(const Header& is) {
-  const HeaderWord word = Hamming<HeaderWord>::encode(
-      is.version.number | (HeaderWord{is.key_bytes} << kKeyAt) |
-      (HeaderWord{is.erased} << kErasedAt) | (HeaderWord{is.value_bytes} << kValueAt) |
-      (HeaderWord{is.version.owner_epoch} << kEpochAt));
-  // A cast of the whole word goes through the stack, and there waits for every earlier store.
-  header_[0] = static_cast<std::uint64_t>(word);
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  header_[1] = static_cast<std::uint64_t>(word >> 64);
-}
-
 Object* Object::make(Lane& lane, TableId table, const Write& write) {
+  if (write.stub != nullptr) [[unlikely]] {
+    write.stub->hold_record(lane);
+    return write.stub->copy_stub(lane, table, write.key);
+  }
   const Header is = header_of(write);
+  FARHEAP_CHECK(!is.erased || is.value_bytes == 0);
   auto* object = static_cast<Object*>(lane.allocate(is.slot_bytes()));
   object->label(SlotKind::kObject, table);
   object->checksum_ = write.checksum;
@@ -114,6 +107,7 @@ void Object::overwrite(const Write& write) {
 }
 
 Object* Object::copy(Lane& lane) const {
+  if (spilled()) return copy_stub(lane, owner(), key());
   auto* twin = static_cast<Object*>(lane.allocate(slot_bytes()));
   twin->label(SlotKind::kObject, owner());
   copy_to(twin, slot_bytes());
@@ -142,7 +136,9 @@ bool Object::move_piece(Lane& lane, Piece* piece) {
 }
 
 void Object::retire(Lane& lane, bool overwritten) {
-  if (chained()) retire_chain(lane, first_piece().load());
+  const Header is = header();
+  if (is.chained()) retire_chain(lane, first_piece().load());
+  if (is.spilled) lane.retire_record(*this);
   overwritten ? lane.retire_overwritten(this) : lane.retire(this);
 }
 
@@ -169,6 +165,7 @@ void PieceFetcher::fetch() {
 }
 
 bool has_checksum_of(std::uint64_t hash, const Object& object) {
+  if (object.spilled()) return !object.is_unreadable();
   std::uint32_t checksum = protocol::object_checksum(hash, {});
   object.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });
   return checksum == object.checksum();
@@ -176,6 +173,7 @@ bool has_checksum_of(std::uint64_t hash, const Object& object) {
 
 bool is_sound(const Write& write) {
   if (write.erased) return true;
+  if (write.stub != nullptr) return !write.stub->is_unreadable();
   std::uint32_t checksum = protocol::object_checksum(write.hash, {});
   write.visit_value([&](std::string_view part) { checksum = crc32c(part, checksum); });
   return checksum == write.checksum;

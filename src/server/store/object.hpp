@@ -4,25 +4,32 @@
 //
 // A value too large for a shared slot is a chain of pieces: first a few that share pages, each
 // as large as it can be, then whole pages. So objects of every size draw on one pool of pages.
+//
+// A stub has no value, and no checksum, until `Lane::load` gives an object that has.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/check.hpp"
 #include "protocol/data_messages.hpp"
+#include "server/flash/flash_record.hpp"
 #include "server/store/corrected.hpp"
 #include "server/store/slot.hpp"
 
 namespace farheap::server {
 
 class Lane;
+class Object;
 struct Lookup;
 struct Piece;
 
@@ -59,6 +66,8 @@ struct Write {
   ValuePages* pages = nullptr;
   /// Optional: what `look_up` has found of the key, which saves a second search.
   const Lookup* lookup = nullptr;
+  /// Set to store another stub of the same record. `value` is then `unread_value`.
+  const Object* stub = nullptr;
 
   std::uint64_t footprint() const {
     return erased ? 0 : protocol::footprint(key.size(), value.size());
@@ -72,6 +81,9 @@ struct Write {
  private:
   void visit_paged_value(absl::FunctionRef<void(std::string_view)> visit) const;
 };
+
+/// Zeros in the place of a value that is on flash.
+std::string_view unread_value(std::size_t bytes);
 
 struct Piece : Slot {
   Corrected<std::uint32_t> size;
@@ -99,9 +111,15 @@ class Object : public Slot {
     std::uint32_t key_bytes;
     std::uint32_t value_bytes;
     bool erased;
+    bool spilled = false;
 
-    bool chained() const { return sizeof(Object) + key_bytes + value_bytes > kMaxSharedSlotBytes; }
+    bool chained() const {
+      return !spilled && sizeof(Object) + key_bytes + value_bytes > kMaxSharedSlotBytes;
+    }
+    bool is_long_stub() const { return value_bytes >> kShortSizeBits != 0; }
+    bool may_spill(const FlashSpace& flash) const { return !spilled && flash.takes(value_bytes); }
     std::size_t slot_bytes() const {
+      if (spilled) return sizeof(Object) + key_bytes + (is_long_stub() ? sizeof(std::uint16_t) : 0);
       return sizeof(Object) + key_bytes + (chained() ? sizeof(Link) : value_bytes);
     }
     /// What it counts for in credit. A tombstone is free, so that erasing works in a full pool.
@@ -127,17 +145,32 @@ class Object : public Slot {
   /// Gives up the object and its pieces, once nothing links to it.
   void retire(Lane& lane, bool overwritten = false);
 
+  // These four are in object_stubs.cpp.
+  static Object* make_stub(Lane& lane, TableId table, std::string_view key, const RecordName& name);
+  /// A stub's. Empty if a bit of its place has flipped.
+  std::optional<RecordName> record() const;
+  /// A stub counts as sound unless its last read has failed.
+  bool is_unreadable() const;
+  void note_read(bool succeeded) const;
+
   /// The accessors below each decode this anew.
   [[gnu::always_inline]] Header header() const {
     const HeaderWord word = Hamming<HeaderWord>::decode(std::bit_cast<HeaderWord>(header_));
     const auto field = [word](int from, int until) {
       return static_cast<std::uint32_t>(word >> from) & ((1U << (until - from)) - 1);
     };
-    return {{static_cast<std::uint64_t>(word >> kEpochAt),
-             static_cast<std::uint64_t>(word) & kMaxNumber},
-            field(kKeyAt, kErasedAt),
-            field(kValueAt, kEpochAt),
-            field(kErasedAt, kValueAt) != 0};
+    Header is{{static_cast<std::uint64_t>(word >> kEpochAt),
+               static_cast<std::uint64_t>(word) & kMaxNumber},
+              field(kKeyAt, kErasedAt),
+              field(kValueAt, kEpochAt),
+              field(kErasedAt, kValueAt) != 0};
+    // No tombstone has a size, so that marks a stub.
+    if (is.erased && is.value_bytes != 0) [[unlikely]] {
+      is.value_bytes %= is.value_bytes >= kLongStub ? kLongStub : 1U << kShortSizeBits;
+      is.erased = false;
+      is.spilled = true;
+    }
+    return is;
   }
   std::string_view key() const { return key(header()); }
   std::string_view key(const Header& is) const {
@@ -145,6 +178,7 @@ class Object : public Slot {
   }
   std::uint32_t value_bytes() const { return header().value_bytes; }
   std::uint32_t checksum() const { return checksum_; }
+  bool spilled() const { return header().spilled; }
   bool erased() const { return header().erased; }
   protocol::Version version() const { return header().version; }
   std::uint64_t footprint() const { return header().footprint(); }
@@ -154,6 +188,7 @@ class Object : public Slot {
   template <class Visit>
   void visit_value(Visit&& visit) const {
     if (const Header is = header(); !is.chained()) {
+      FARHEAP_CHECK(!is.spilled);
       visit(std::string_view(body() + is.key_bytes, is.value_bytes));
       return;
     }
@@ -171,6 +206,7 @@ class Object : public Slot {
   /// The value in one stretch: in place if it is stored so, and otherwise gathered in `scratch`.
   std::string_view value(std::string& scratch) const { return value(header(), scratch); }
   std::string_view value(const Header& is, std::string& scratch) const {
+    FARHEAP_CHECK(!is.spilled);
     return is.chained() ? gather(scratch) : std::string_view(body() + is.key_bytes, is.value_bytes);
   }
 
@@ -185,7 +221,23 @@ class Object : public Slot {
   static constexpr int kEpochAt = kValueAt + std::bit_width(protocol::kMaxValueBytes);
   static_assert(kEpochAt + std::bit_width(kMaxOwnerEpoch) == Hamming<HeaderWord>::kDataBits);
 
-  void set_header(const Header& is);
+  static constexpr int kShortSizeBits = 12;
+  static constexpr std::uint32_t kLongStub = 1U << (kEpochAt - kValueAt - 1);
+
+  [[gnu::always_inline]] void set_header(const Header& is) {
+    const HeaderWord word = Hamming<HeaderWord>::encode(
+        is.version.number | (HeaderWord{is.key_bytes} << kKeyAt) |
+        (HeaderWord{is.erased} << kErasedAt) | (HeaderWord{is.value_bytes} << kValueAt) |
+        (HeaderWord{is.version.owner_epoch} << kEpochAt));
+    // A cast of the whole word goes through the stack, and there waits for every earlier store.
+    header_[0] = static_cast<std::uint64_t>(word);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    header_[1] = static_cast<std::uint64_t>(word >> 64);
+  }
+  std::uint32_t stub_word() const;
+  /// The copy takes over the record.
+  Object* copy_stub(Lane& lane, TableId table, std::string_view key) const;
+  void hold_record(Lane& lane) const;
   std::string_view gather(std::string& scratch) const;
 
   bool chained() const { return header().chained(); }
@@ -225,7 +277,8 @@ inline constexpr std::size_t kUsualObjectBytes = 6 * kCacheLineBytes;
 
 static_assert(sizeof(Object) == 24 && sizeof(Piece) == 24);
 
-/// Whether the stored value matches the checksum, as the value of a key with this hash.
+/// Whether the stored value matches the checksum, as the value of a key with this hash. For a stub,
+/// whether it did when it was last read.
 bool has_checksum_of(std::uint64_t hash, const Object& object);
 inline bool is_sound(std::uint64_t hash, const Object& object) {
   return object.erased() || has_checksum_of(hash, object);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/check.hpp"
@@ -29,10 +30,17 @@ std::uint64_t address_space_for(std::uint64_t capacity_bytes) {
 }  // namespace
 
 Store::Store(const StoreOptions& options)
-    : pages_(address_space_for(options.capacity_bytes)),
-      budget_(pages_, MemoryPlan::of(options.capacity_bytes, options.lanes)) {
+    : pages_(address_space_for(options.memory_bytes())),
+      budget_(pages_, MemoryPlan::of(options.memory_bytes(), options.lanes)) {
+  if (options.flash.device != nullptr) flash_ = std::make_unique<FlashSpace>(options.flash);
   pages_.preallocate(options.preallocated_bytes, options.lanes);
   for (std::size_t i = 0; i < options.lanes; ++i) lanes_.push_back(std::make_unique<Lane>(*this));
+}
+
+std::uint64_t Store::total(LaneFlash::Share LaneFlash::* share) const {
+  std::int64_t sum = 0;
+  for (const auto& lane : lanes_) sum += (lane->flash()->*share).get();
+  return std::max<std::int64_t>(sum, 0);
 }
 
 TableId Store::new_table_id() {

@@ -19,6 +19,12 @@ struct StoreOptions {
   std::uint64_t capacity_bytes = 0;
   std::size_t lanes = 1;
   std::uint64_t preallocated_bytes = 0;
+  FlashOptions flash;
+
+  /// The footprint that fits in memory.
+  std::uint64_t memory_bytes() const {
+    return flash.device != nullptr ? flash.memory_bytes : capacity_bytes;
+  }
 };
 
 class Store {
@@ -43,6 +49,10 @@ class Store {
   /// The footprint of what snapshots keep. It is not counted as used, since it can be taken back.
   void count_as_lent(std::int64_t bytes) { lent_bytes_ += bytes; }
   std::int64_t lent_bytes() const { return lent_bytes_.load(std::memory_order_relaxed); }
+  /// Null if the server has none.
+  FlashSpace* flash() const { return flash_.get(); }
+  /// The sum over all lanes. Only with flash.
+  std::uint64_t total(LaneFlash::Share LaneFlash::* share) const;
   Borrowers& borrowers() { return borrowers_; }
 
  private:
@@ -57,6 +67,7 @@ class Store {
   PagePool pages_;
   MemoryBudget budget_;
   MetadataHeap metadata_{pages_, budget_};
+  std::unique_ptr<FlashSpace> flash_;
   SpinLock tables_lock_;
   std::deque<Table*> tables_;  // Deques, so that no growth copies them under the lock.
   std::deque<TableId> free_ids_;

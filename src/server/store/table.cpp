@@ -90,6 +90,7 @@ Table::Change Table::insert(Lane& lane, const Write& write, std::uint64_t positi
 const Object* Table::make_new(Lane& lane, const Write& write) {
   const Object* object = Object::make(lane, id_, write);
   count(write.erased, 1);
+  if (lane.flash() != nullptr) count_residence(lane, object->header(), 1);
   footprint_.store(footprint() + write.footprint(), std::memory_order_relaxed);
   note_version(write.version);
   return object;
@@ -123,7 +124,7 @@ void Table::remove(Lane& lane, std::uint64_t hash, std::string_view key) {
 
 void Table::remove_locked(Lane& lane, std::uint64_t hash, Found found) {
   index_.remove(lane, position_of(hash), *found.entry);
-  count_out(*found.object);
+  count_out(lane, *found.object);
   found.object->retire(lane);
 }
 
@@ -174,7 +175,8 @@ void Table::count(bool erased, std::int64_t sign) {
   objects.store(objects.load() + sign);
 }
 
-void Table::count_out(const Object& object) {
+void Table::count_out(Lane& lane, const Object& object) {
+  if (lane.flash() != nullptr) count_residence(lane, object.header(), -1);
   count(object.erased(), -1);
   footprint_.store(footprint() - object.footprint(), std::memory_order_relaxed);
 }
@@ -208,6 +210,7 @@ std::size_t Table::move(Lane& lane, Slot* slot) {
 void Table::close() {
   const std::lock_guard hold(lock_);
   closed_ = true;
+  dismantled_to_ = 0;
   store_.remove_table(id_);
 }
 
@@ -220,7 +223,7 @@ bool Table::dismantle(Lane& lane, std::size_t limit) {
                              .first(std::min(limit, objects.size() - dismantled_in_leaf_));
   for (const Object* object : part) __builtin_prefetch(object);
   for (Object* object : part) {
-    count_out(*object);
+    count_out(lane, *object);
     object->retire(lane);
   }
   dismantled_in_leaf_ += part.size();
@@ -228,7 +231,7 @@ bool Table::dismantle(Lane& lane, std::size_t limit) {
   if (place.leaf != nullptr) lane.retire(place.leaf);
   dismantled_in_leaf_ = 0;
   dismantled_to_ = next.value_or(0);
-  FARHEAP_CHECK(next || (empty() && footprint() == 0));
+  FARHEAP_CHECK(next || (empty() && footprint() == 0 && spillable_bytes_ == 0));
   return !next;
 }
 

@@ -59,7 +59,7 @@ class Table {
     std::int64_t footprint_bytes = 0;
     /// What the table held under the key, if anything.
     Object* old = nullptr;
-    /// Set if a value has replaced a value.
+    /// Set if a value has replaced one that was in memory.
     std::optional<std::uint32_t> old_value_bytes;
   };
 
@@ -78,7 +78,7 @@ class Table {
       Object::Header was{};
       Object* object = table_.store_.has_one_lane() ? table_.find_older(write, was) : nullptr;
       if (object == nullptr || was.value_bytes != write.value.size() || was.chained() ||
-          was.erased || write.erased) {
+          was.erased || was.spilled || write.erased) {
         return false;
       }
       keep(*object);
@@ -142,6 +142,20 @@ class Table {
   /// Loads into the cache what that would wait for, and calls `give_way` every few microseconds.
   void warm_up_scan(std::uint64_t from_hash, absl::FunctionRef<void()> give_way) const;
 
+  // These three are for a store with flash, and are in table_flash.cpp.
+  struct Residence {
+    std::uint64_t spillable_bytes = 0;
+    std::uint64_t stubs = 0;
+  };
+  Residence residence();
+  /// A scan for the few objects that suit. It leaves out strays, and reads little of the others.
+  std::optional<std::uint64_t> pick(std::uint64_t from_hash,
+                                    absl::FunctionRef<bool(const Object&)> suits,
+                                    std::vector<HashedObject>& out) const;
+  /// Replaces the key's object with a twin, if one is made, which has its value in another place.
+  void exchange(Lane& lane, std::uint64_t hash, std::string_view key,
+                absl::FunctionRef<Object*(const Object&, TableId)> make_twin);
+
   std::uint64_t hash_of(std::string_view key) const {
     return protocol::key_hash(corrected_by(seed_checks_, seed_), key);
   }
@@ -201,11 +215,16 @@ class Table {
   }
   [[gnu::always_inline]] Change replace(Lane& lane, const Write& write, const Index::Place& place,
                                         Found old, const Object::Header& was) {
-    index_.replace(place, *old.entry, Object::make(lane, id_, write));
+    const Object* object = Object::make(lane, id_, write);
+    index_.replace(place, *old.entry, object);
+    if (lane.flash() != nullptr) [[unlikely]] {
+      count_residence(lane, was, -1);
+      count_residence(lane, object->header(), 1);
+    }
     note_version(write.version);
     const auto growth = static_cast<std::int64_t>(write.footprint() - was.footprint());
     footprint_.store(footprint() + growth, std::memory_order_relaxed);
-    if (!write.erased && !was.erased)
+    if (!write.erased && !was.erased && !was.spilled)
       return {Outcome::kApplied, growth, old.object, was.value_bytes};
     count(write.erased, 1);
     count(was.erased, -1);
@@ -222,7 +241,8 @@ class Table {
     newest_number_ = version.number;
   }
   void count(bool erased, std::int64_t sign);
-  void count_out(const Object& object);
+  void count_out(Lane& lane, const Object& object);
+  void count_residence(Lane& lane, const Object::Header& is, std::int64_t sign);
 
   // In table_strays.cpp.
   bool may_be_stray(const Found& found) const {
@@ -262,7 +282,11 @@ class Table {
   std::uint32_t newest_epoch_ = 0;
   std::uint64_t newest_number_ = 0;
   Store& store_;
-  std::uint64_t dismantled_to_ = 0;
+  union {
+    std::uint64_t stub_count_ = 0;
+    std::uint64_t dismantled_to_;  // Once it is closed.
+  };
+  std::uint64_t spillable_bytes_ = 0;
   Corrected<std::uint64_t> live_;
   Corrected<std::uint64_t> tombstones_;
   std::atomic<std::uint64_t> footprint_{0};

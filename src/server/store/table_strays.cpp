@@ -1,8 +1,10 @@
 // How a table finds objects whose keys are corrupt, and gives them their keys back.
 //
 // A checksum starts from the key's hash, so a stray with a sound value knows its key when it sees
-// it. So does any stray that is shown its own version. A stray stays in its entry. Where the index
-// needs more of a position than that gives, it goes to the start of its cell.
+// it. So does any stray that is shown its own version. A stub has no checksum at hand, and takes a
+// key of its cell that is one bit away. A stray stays in its entry. Where the index needs more of a
+// position than that gives, it goes to the start of its cell.
+#include <bit>
 #include <climits>
 #include <mutex>
 #include <string>
@@ -15,6 +17,13 @@ namespace {
 
 std::uint64_t cell_start(std::uint64_t position) {
   return position >> Leaf::kOffsetBits << Leaf::kOffsetBits;
+}
+
+bool differ_in_one_bit(std::string_view left, std::string_view right) {
+  int bits = 0;
+  for (std::size_t i = 0; i < left.size(); ++i)
+    bits += std::popcount(static_cast<std::uint8_t>(left[i] ^ right[i]));
+  return bits == 1;
 }
 
 }  // namespace
@@ -58,8 +67,10 @@ bool Table::restore_key_locked(Lane& lane, std::uint64_t hash, std::string_view 
                                std::optional<protocol::Version> version) {
   const std::uint64_t position = position_of(hash);
   const auto is_its = [&](const Object& object) {
-    const bool its = object.key().size() == key.size() &&
-                     (object.version() == version || has_checksum_of(hash, object));
+    const bool its =
+        object.key().size() == key.size() &&
+        (object.version() == version ||
+         (object.spilled() ? differ_in_one_bit(object.key(), key) : has_checksum_of(hash, object)));
     if (!its) has_had_strays_ = true;
     return its;
   };

@@ -104,11 +104,11 @@ void Host::send_datagram(transport::ChannelId channel, std::string request,
   const auto serve = [=, &node, &net = network(), home = address()] {
     const auto asked = std::exchange(*unread, std::nullopt);
     if (!asked) return;
-    auto reply =
-        std::make_shared<std::optional<std::string>>(node.answer_datagram(channel, *asked));
-    if (!*reply) return;
-    net.send_datagram(node.address(), home, [replies, reply] {
-      if (auto whole = std::exchange(*reply, std::nullopt)) replies->push_back(std::move(*whole));
+    node.answer_datagram(channel, *asked, [=, &node, &net](std::string answer) {
+      const auto reply = std::make_shared<std::optional<std::string>>(std::move(answer));
+      net.send_datagram(node.address(), home, [replies, reply] {
+        if (auto whole = std::exchange(*reply, std::nullopt)) replies->push_back(std::move(*whole));
+      });
     });
   };
   network().send_datagram(address(), node.address(), node.guarded(serve));

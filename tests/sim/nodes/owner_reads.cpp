@@ -75,10 +75,10 @@ Ticket Owner::read_copy(Key key, std::size_t copy) {
   std::ignore = builder.add(container_of(key), bytes_of(key));
   const auto serve = [=, &net = network(), home = address(), channel = server.channels.front().id,
                       request = std::string(builder.finish(1))] {
-    if (auto answer = node->answer_datagram(channel, request)) {
-      *reply = std::move(*answer);
+    node->answer_datagram(channel, request, [=, &net](std::string answer) {
+      *reply = std::move(answer);
       net.send_datagram(node->address(), home, receive);
-    }
+    });
   };
   network().send_datagram(address(), node->address(), node->guarded(serve));
   return ticket;

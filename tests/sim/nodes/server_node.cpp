@@ -1,5 +1,6 @@
 #include "sim/nodes/server_node.hpp"
 
+#include "protocol/checksum.hpp"
 #include "protocol/journal_footprint.hpp"
 #include "protocol/owner_lifeline.hpp"
 #include "server/disk/disk_probe.hpp"
@@ -7,6 +8,8 @@
 
 namespace farheap::sim {
 namespace {
+
+constexpr std::size_t kFlashBlockBytes = std::size_t{32} << 10;
 
 const agents::Registry& built_in_agents() {
   static const agents::Registry kRegistry;
@@ -29,13 +32,15 @@ server::Archive* restore(server::Archive* archive, server::Holdings& holdings) {
 ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
                        std::size_t page_bytes, const std::vector<std::string>& coordinators,
                        SimulatedDisk* disk, const std::string& rack,
-                       const server::ScrubPace& scrub_pace)
+                       const server::ScrubPace& scrub_pace, std::uint64_t flash_bytes)
     : Process(network, std::move(address)),
       disk_(disk),
       rack_(rack.empty() ? this->address() : rack),
       archive_(open_archive(disk)),
-      holdings_(archive_ ? archive_->self() : world().id(), {.capacity_bytes = capacity_bytes},
-                1 + world().now().time_since_epoch().count()),
+      holdings_(
+          archive_ ? archive_->self() : world().id(),
+          {.capacity_bytes = capacity_bytes, .flash = open_flash(flash_bytes, capacity_bytes)},
+          1 + world().now().time_since_epoch().count()),
       gate_(restore(archive_.get(), holdings_)),
       replica_(holdings_, 0, built_in_agents(), *this, page_bytes, scrub_pace),
       reporter_(holdings_),
@@ -66,6 +71,23 @@ ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capa
   }
   beat();
   for (const std::string& coordinator : coordinators) join(coordinator);
+}
+
+server::FlashOptions ServerNode::open_flash(std::uint64_t bytes, std::uint64_t memory_bytes) {
+  if (bytes == 0) return {};
+  flash_ = std::make_unique<server::MemoryFlash>(bytes);
+  // The world's time stands still while a disk is loaded, so each look at the clock takes some.
+  faulty_flash_ = std::make_unique<server::FaultyFlash>(
+      *flash_, server::FaultyFlash::Faults{.percent = 5, .seed = world().id()},
+      [this, looks = Duration{}]() mutable { return world().now() + (looks += 10us); });
+  return {faulty_flash_.get(), memory_bytes, kFlashBlockBytes, world().id(), true};
+}
+
+std::uint64_t ServerNode::flash_bytes_in_use() {
+  const server::FlashSpace* space = holdings_.store().flash();
+  if (space == nullptr) return 0;
+  const std::uint64_t bytes = space->bytes() - space->free_bytes();
+  return bytes - std::min<std::uint64_t>(bytes, kFlashBlockBytes);  // One stays open.
 }
 
 void ServerNode::join(const std::string& coordinator) {
@@ -136,6 +158,8 @@ void ServerNode::on_accept(Socket socket, const std::string& peer_address) {
 
 void ServerNode::on_frame(Socket socket, std::string_view frame) {
   replica_.tick(world().now());
+  // A simulation's data is so small that hardly any reader would wait for flash.
+  if (flash_ && world().one_in(4)) holdings_.store().lane(0).flash()->reader.forget();
   if (coordinator_links_.contains(socket)) {
     protocol::ControlMessage message = protocol::decode_control(frame).value();
     if (std::holds_alternative<protocol::RefuseServer>(message)) {
@@ -183,7 +207,7 @@ void ServerNode::work_soon() {
   after(std::max(busy_until_ - world().now(), world().up_to(100us)), [this] {
     work_due_ = false;
     replica_.tick(world().now());
-    if (replica_.work()) {
+    if (replica_.work() || replica_.awaits_flash()) {
       work_soon();
     } else if (replica_.wants_ticks() && !std::exchange(tick_due_, true)) {
       after(20ms, [this] {
@@ -220,12 +244,16 @@ std::vector<protocol::ChannelOffer> ServerNode::open_channels(server::Connection
   return {{.id = connection}};
 }
 
-std::optional<std::string> ServerNode::answer_datagram(std::uint64_t channel,
-                                                       std::string_view request) {
+void ServerNode::answer_datagram(std::uint64_t channel, const std::string& request,
+                                 const std::function<void(std::string)>& reply) {
   const auto owner = channels_.find(channel);
-  if (owner == channels_.end()) return std::nullopt;
+  if (owner == channels_.end()) return;
   reads_.clear();
-  return std::string(reads_.answer(reads_.add(owner->second, request).value(), {.window = 1}));
+  const std::size_t number = reads_.add(owner->second, request).value();
+  if (!flash_ || reads_.load_values(number, holdings_.store().lane(0)))
+    return reply(std::string(reads_.answer(number, {.window = 1})));
+  work_soon();
+  after(200us, [=, this] { answer_datagram(channel, request, reply); });
 }
 
 std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
@@ -272,6 +300,10 @@ const server::Object* ServerNode::find(protocol::HeapId heap, Key key) {
 Value ServerNode::stored(protocol::HeapId heap, Key key) {
   const server::Object* object = find(heap, key);
   if (object == nullptr || object->erased()) return std::nullopt;
+  if (object->spilled()) {
+    const std::span<char> value = flash_->value_of(*object);
+    return std::string(value.begin(), value.end());
+  }
   std::string scratch;
   return std::string(object->value(scratch));
 }
@@ -288,12 +320,22 @@ bool ServerNode::has_tombstone(protocol::HeapId heap, Key key) {
 
 bool ServerNode::has_corrupt(protocol::HeapId heap, Key key) {
   const server::Object* object = find(heap, key);
+  if (object != nullptr && object->spilled()) {
+    const std::span<char> value = flash_->value_of(*object);
+    return protocol::object_checksum(hash_of(heap, key), {value.data(), value.size()}) !=
+           flash_->head_of(*object).checksum;
+  }
   return object != nullptr && !is_sound(hash_of(heap, key), *object);
 }
 
 bool ServerNode::corrupt(protocol::HeapId heap, Key key) {
   const server::Object* object = find(heap, key);
   if (object == nullptr || object->erased()) return false;
+  if (object->spilled()) {
+    ++flash_->value_of(*object).front();
+    holdings_.store().lane(0).flash()->reader.forget();
+    return true;
+  }
   // NOLINTNEXTLINE(*-const-cast): this stands for failing memory.
   object->visit_value([](std::string_view part) { ++*const_cast<char*>(part.data()); });
   return true;

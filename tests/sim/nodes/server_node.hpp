@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "server/disk/sync_gate.hpp"
+#include "server/flash/faulty_flash.hpp"
 #include "server/replica/datagram_reads.hpp"
 #include "server/replica/replica.hpp"
 #include "server/replica/reporter.hpp"
@@ -15,6 +16,7 @@
 #include "sim/model.hpp"
 #include "sim/world/network.hpp"
 #include "sim/world/simulated_disk.hpp"
+#include "support/memory_flash.hpp"
 
 namespace farheap::sim {
 
@@ -23,7 +25,7 @@ class ServerNode final : public Process, private server::Outputs {
   ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
              std::size_t page_bytes, const std::vector<std::string>& coordinators,
              SimulatedDisk* disk = nullptr, const std::string& rack = {},
-             const server::ScrubPace& scrub_pace = {});
+             const server::ScrubPace& scrub_pace = {}, std::uint64_t flash_bytes = 0);
 
   protocol::ServerId id() const { return holdings_.self(); }
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
@@ -31,8 +33,9 @@ class ServerNode final : public Process, private server::Outputs {
   bool stopping() const { return stop_.has_value(); }
   /// Why it has not stopped yet.
   std::string waiting_for() const { return stop_ ? stop_->waiting_for() : ""; }
-  /// Empty unless the channel is open.
-  std::optional<std::string> answer_datagram(std::uint64_t channel, std::string_view request);
+  /// It gives no reply unless the channel is open.
+  void answer_datagram(std::uint64_t channel, const std::string& request,
+                       const std::function<void(std::string)>& reply);
 
   // These look behind the protocol's back.
   std::optional<protocol::HeapRecord> record(protocol::HeapId heap);
@@ -67,6 +70,9 @@ class ServerNode final : public Process, private server::Outputs {
   /// Its tails no longer say which writes it has in view, as in release 0.5.0.
   void give_tails_as_of_old() { gives_old_tails_ = true; }
   std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
+  std::optional<protocol::FlashReport> flash_report() { return holdings_.flash_report(); }
+  /// The blocks that are neither free nor open.
+  std::uint64_t flash_bytes_in_use();
   std::int64_t lent_bytes() { return holdings_.store().lent_bytes(); }
 
   void on_accept(Socket socket, const std::string& peer_address) override;
@@ -88,11 +94,14 @@ class ServerNode final : public Process, private server::Outputs {
   void beat();
   void leave_if_allowed();
   void work_soon();
+  server::FlashOptions open_flash(std::uint64_t bytes, std::uint64_t memory_bytes);
   const server::Object* find(protocol::HeapId heap, Key key);
 
   SimulatedDisk* disk_;
   std::string rack_;
   std::unique_ptr<server::Archive> archive_;
+  std::unique_ptr<server::MemoryFlash> flash_;
+  std::unique_ptr<server::FaultyFlash> faulty_flash_;
   server::Holdings holdings_;
   server::SyncGate gate_;
   server::Replica replica_;

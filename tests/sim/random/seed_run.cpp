@@ -106,6 +106,7 @@ Shape pick_shape(World& world, const Mode& mode) {
   if (mode.absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
   if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
   shape.has_coordinator_of_0_6 = mode.translates;
+  if (mode.flash) shape.flash_bytes = world.pick<std::uint64_t>({128 * kKiB, kMiB, 8 * kMiB});
   if (mode.racks) shape.racks = 2 + world.below(2);
   return shape;
 }
@@ -208,6 +209,10 @@ SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   Simulation simulation(seed);
   SeedResult result = run_faults(simulation, seed, mode);
   result.fingerprint = simulation.world.fingerprint();
+  for (const auto& server : simulation.servers) {
+    if (const auto flash = server ? server->flash_report() : std::nullopt)
+      result.flash_reads += flash->reads;
+  }
   return result;
 }
 

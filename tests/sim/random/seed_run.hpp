@@ -12,6 +12,7 @@ struct SeedResult {
   std::uint64_t faults = 0;
   std::uint64_t reads_checked = 0;
   std::uint64_t catch_ups = 0;
+  std::uint64_t flash_reads = 0;  // By the servers that were left at the end.
   /// Both members of a shard died, and so did the owner that knew an older copy to be whole.
   bool lost_two = false;
   /// etcd went back or a disk was lost, and the pool waited until its dead servers were forgotten.
@@ -29,6 +30,8 @@ struct Mode {
   bool full_pool = false;
   bool disks = false;
   bool slow_disks = false;
+  /// Every value spills, to flash that fails and stalls, and in some seeds is full.
+  bool flash = false;
   bool clones = false;
   bool publishes = false;
   bool absences = false;

@@ -1,0 +1,1 @@
+# Second copies on flash

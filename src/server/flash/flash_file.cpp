@@ -1,0 +1,112 @@
+#include "server/flash/flash_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <liburing.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/check.hpp"
+#include "base/mapping.hpp"
+#include "base/system_error.hpp"
+#include "base/units.hpp"
+#include "farheap/errors.hpp"
+
+namespace farheap::server {
+namespace {
+
+/// The file's first page has only this, so that a mistyped path destroys nothing.
+constexpr std::string_view kFlashLabel = "farheap flash file: scratch space of a running server\n";
+
+class Ring final : public FlashQueue {
+ public:
+  explicit Ring(int file) : file_(file) {
+    if (const int result = ::io_uring_queue_init(kMostUnderWay, &ring_, 0); result < 0)
+      throw_errno<InvalidArgument>("flash_file needs io_uring, which cannot be set up", -result);
+  }
+  ~Ring() override {
+    while (!wanted_bytes_.empty()) {
+      ::io_uring_submit_and_wait(&ring_, 1);
+      poll([](std::uint64_t /*tag*/, bool /*succeeded*/) {});
+    }
+    ::io_uring_queue_exit(&ring_);
+  }
+
+  void add(const Request& request) override {
+    io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
+    FARHEAP_CHECK(entry != nullptr);
+    const auto bytes = static_cast<unsigned>(request.bytes.size());
+    const std::uint64_t offset = kFlashPageBytes + request.offset;
+    request.is_write ? ::io_uring_prep_write(entry, file_, request.bytes.data(), bytes, offset)
+                     : ::io_uring_prep_read(entry, file_, request.bytes.data(), bytes, offset);
+    ::io_uring_sqe_set_data64(entry, request.tag);
+    wanted_bytes_[request.tag] = static_cast<int>(bytes);
+  }
+
+  void poll(OnEnd on_end) override {
+    // What the kernel has no room for stays in the ring until the next call.
+    if (::io_uring_sq_ready(&ring_) != 0) ::io_uring_submit(&ring_);
+    for (io_uring_cqe* ended = nullptr; ::io_uring_peek_cqe(&ring_, &ended) == 0;) {
+      const std::uint64_t tag = ::io_uring_cqe_get_data64(ended);
+      const bool succeeded = ended->res == wanted_bytes_.extract(tag).mapped();
+      ::io_uring_cqe_seen(&ring_, ended);
+      on_end(tag, succeeded);
+    }
+  }
+
+ private:
+  const int file_;
+  io_uring ring_{};
+  std::map<std::uint64_t, int> wanted_bytes_;
+};
+
+void check_room(int file, const std::string& name, const struct stat& status, std::uint64_t bytes) {
+  struct statvfs volume{};
+  if (::fstatvfs(file, &volume) != 0) throw_errno<InvalidArgument>("cannot use " + name);
+  const std::uint64_t room =
+      (volume.f_bavail * volume.f_frsize) + (static_cast<std::uint64_t>(status.st_blocks) * 512);
+  if (room >= bytes) return;
+  throw InvalidArgument(
+      fmt::format("{} needs {} for this capacity, and its drive has room for {}: lower capacity",
+                  name, format_bytes(bytes), format_bytes(room)));
+}
+
+}  // namespace
+
+FlashFile::FlashFile(const std::filesystem::path& path, std::uint64_t bytes)
+    : file_(::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR)),
+      bytes_(bytes) {
+  const std::string name = "flash_file " + path.string();
+  struct stat status{};
+  if (!file_ || ::fstat(file_.get(), &status) != 0)
+    throw_errno<InvalidArgument>("cannot open " + name + " for direct I/O");
+  if (!S_ISREG(status.st_mode)) throw InvalidArgument(name + " is not a regular file");
+  if (::flock(file_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) throw_errno<InvalidArgument>("cannot lock " + name);
+    throw InvalidArgument(name + " is in use by another server");
+  }
+  const Mapping page(kFlashPageBytes, Mapping::Pages::kSmall);
+  if (::pread(file_.get(), page.data(), kFlashPageBytes, 0) < 0)
+    throw_errno<InvalidArgument>("cannot read " + name);
+  if (status.st_size != 0 && std::string_view(page.data(), kFlashLabel.size()) != kFlashLabel)
+    throw InvalidArgument(name + " holds something else: name a file that does not exist yet");
+  check_room(file_.get(), name, status, kFlashPageBytes + bytes);
+  kFlashLabel.copy(page.data(), kFlashLabel.size());
+  const auto size = static_cast<off_t>(kFlashPageBytes + bytes);
+  // The label is synced first, or a power cut could leave a file that the next start refuses.
+  if (::pwrite(file_.get(), page.data(), kFlashPageBytes, 0) < 0 || ::fdatasync(file_.get()) != 0 ||
+      ::fallocate(file_.get(), 0, 0, size) != 0 || ::ftruncate(file_.get(), size) != 0) {
+    throw_errno<InvalidArgument>(fmt::format("cannot give {} its {}", name, format_bytes(bytes)));
+  }
+}
+
+std::unique_ptr<FlashQueue> FlashFile::open_queue() { return std::make_unique<Ring>(file_.get()); }
+
+}  // namespace farheap::server

@@ -1,0 +1,133 @@
+#include "server/flash/record_reader.hpp"
+
+#include <algorithm>
+
+namespace farheap::server {
+namespace {
+
+constexpr std::uint64_t kWalkReadBytes = std::uint64_t{32} << 10;
+constexpr std::uint8_t kMostReadAttempts = 3;
+constexpr Duration kLongestFlashRead = std::chrono::milliseconds(500);
+
+}  // namespace
+
+RecordReader::RecordReader(FlashSpace& space)
+    : space_(space), queue_(space.options().device->open_queue()) {}
+
+RecordReader::Result RecordReader::read(const RecordName& name, Access access) {
+  Read* read = find(name, access);
+  if (read == nullptr || read->state == State::kUnderWay) return {};
+  const bool is_first_use = !std::exchange(read->is_used, true);
+  const std::optional<FlashValue> value =
+      read->state == State::kRead
+          ? open_record(bytes_of(*read) + (name.place - read->range.first), name, read->block_use)
+          : std::nullopt;
+  if (!value && read->attempts < kMostReadAttempts) {
+    if (under_way_ == FlashQueue::kMostUnderWay) return {};
+    ++errors_;
+    start(*read);
+    return {};
+  }
+  if (is_first_use || !value) space_.note_outcome(name.place, value.has_value());
+  if (!value) {
+    failed_ranges_.insert(read->range);
+    return {Status::kUnreadable};
+  }
+  const std::uint64_t next = read->range.first + kWalkReadBytes;
+  // Reading ahead must not push out the bytes that are being returned.
+  const bool may_read_ahead = next_position_ - read->position < kBufferBytes / 2;
+  if (is_first_use && access == Access::kInWalk && name.value_bytes < kFlashPageBytes &&
+      may_read_ahead && next < space_.written_end(name.place)) {
+    find_or_start(walks_range(next, 0), access);
+  }
+  return {Status::kLoaded, *value};
+}
+
+RecordReader::Read* RecordReader::find(const RecordName& name, Access access) {
+  const std::uint64_t end = flash_page_end(name.place + record_bytes(name.value_bytes));
+  const bool has_neighbours = access == Access::kInWalk && name.value_bytes < kFlashPageBytes;
+  return find_or_start(has_neighbours
+                           ? walks_range(name.place / kWalkReadBytes * kWalkReadBytes, end)
+                           : Range{flash_page_start(name.place), end},
+                       access);
+}
+
+// One more page has the whole of a record that starts near the end.
+RecordReader::Range RecordReader::walks_range(std::uint64_t start, std::uint64_t least_end) const {
+  const std::uint64_t end = start + kWalkReadBytes + kFlashPageBytes;
+  return {start, std::max(least_end, std::min(end, space_.written_end(start)))};
+}
+
+RecordReader::Read* RecordReader::find_or_start(Range range, Access access) {
+  const std::uint64_t block_use = space_.use_of(range.first);
+  const auto found = by_range_.find(range);
+  if (found != by_range_.end() && found->second->block_use == block_use) return found->second;
+
+  // Walks leave room for single reads, and all leave what has ended time to be used.
+  const std::size_t share = access == Access::kInWalk ? 4 : 1;
+  const std::size_t bytes = range.second - range.first;
+  if (under_way_ >= FlashQueue::kMostUnderWay / share ||
+      bytes_under_way_ >= kBufferBytes / 2 / share) {
+    return nullptr;
+  }
+  std::uint64_t position = next_position_;
+  if ((position % kBufferBytes) + bytes > kBufferBytes)
+    position += kBufferBytes - (position % kBufferBytes);
+  if (!make_room(position + bytes)) return nullptr;
+  next_position_ = position + bytes;
+  Read& read = recent_.emplace_back(Read{next_tag_++, range, block_use, position});
+  by_range_[range] = &read;
+  start(read);
+  return &read;
+}
+
+bool RecordReader::make_room(std::uint64_t end_position) {
+  for (; !recent_.empty() && recent_.front().position + kBufferBytes < end_position;
+       recent_.pop_front()) {
+    const Read& oldest = recent_.front();
+    if (oldest.state == State::kUnderWay) return false;
+    const auto found = by_range_.find(oldest.range);
+    if (found != by_range_.end() && found->second == &oldest) by_range_.erase(found);
+  }
+  return true;
+}
+
+void RecordReader::start(Read& read) {
+  const std::size_t bytes = read.range.second - read.range.first;
+  read.state = State::kUnderWay;
+  ++read.attempts;
+  ++under_way_;
+  bytes_under_way_ += bytes;
+  ++reads_;
+  read_bytes_ += bytes;
+  queue_->add({read.tag, false, read.range.first, {bytes_of(read), bytes}});
+}
+
+void RecordReader::end(Read& read, bool succeeded) {
+  read.state = succeeded ? State::kRead : State::kFailed;
+  --under_way_;
+  bytes_under_way_ -= read.range.second - read.range.first;
+  ++progress_;
+}
+
+void RecordReader::poll() {
+  if (!is_busy()) return;
+  queue_->poll([this](std::uint64_t tag, bool succeeded) {
+    end(recent_.at(tag - recent_.front().tag), succeeded);
+  });
+  if (!is_busy()) is_stalled_ = false;
+}
+
+void RecordReader::tick(Instant now) {
+  if (now - watched_since_ < kLongestFlashRead) return;
+  poll();  // The process may have been paused.
+  is_stalled_ = is_busy() && std::ranges::any_of(recent_, [this](const Read& read) {
+                  return read.tag < watched_tag_ && read.state == State::kUnderWay;
+                });
+  if (is_stalled_) ++progress_;
+  for (const Range& range : std::exchange(failed_ranges_, {})) by_range_.erase(range);
+  watched_since_ = now;
+  watched_tag_ = next_tag_;
+}
+
+}  // namespace farheap::server

@@ -1,0 +1,39 @@
+// One lane's way to the values of stubs.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "server/flash/record_reader.hpp"
+#include "server/flash/record_writer.hpp"
+
+namespace farheap::server {
+
+/// What a worker takes beyond its plan's bound.
+inline constexpr std::uint64_t kFlashBufferBytes =
+    RecordReader::kBufferBytes + (RecordWriter::kBatches * RecordWriter::kBatchBufferBytes) +
+    (std::uint64_t{4} << 20);
+
+struct LaneFlash {
+  /// Written by one lane, and read by anyone. Only the sum over all lanes means anything.
+  class Share {
+   public:
+    void add(std::int64_t amount) { value_.store(get() + amount, std::memory_order_relaxed); }
+    std::int64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+   private:
+    std::atomic<std::int64_t> value_{0};
+  };
+
+  explicit LaneFlash(FlashSpace& of) : space(of), reader(of), writer(of) {}
+
+  FlashSpace& space;
+  RecordReader reader;
+  RecordWriter writer;
+  Share spilled_bytes;    // The values of all stubs.
+  Share spillable_bytes;  // The values in tables that are of a size to spill.
+  Share preferred_stubs;  // In the copies that are being read, as of the last round.
+  Share unreadable_values;
+};
+
+}  // namespace farheap::server

@@ -1,0 +1,319 @@
+// Values on flash: who reads them, what a bad drive does, what spills, and what it costs.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <random>
+
+#include "cluster/scratch.hpp"
+#include "farheap/errors.hpp"
+#include "protocol/checksum.hpp"
+#include "server/flash/flash_file.hpp"
+#include "server/replica_fixture.hpp"
+
+namespace farheap::server {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::DataStatus;
+
+class Flash : public ReplicaTest {
+ protected:
+  explicit Flash(const TestFlash& flash = {}) : ReplicaTest(flash) {}
+
+  /// Saves the keys from `first` on, on both members, and lets them spill.
+  void save(std::size_t first, std::size_t count, std::size_t value_bytes) {
+    for (std::size_t key = first; key < first + count; key += 100) {
+      std::vector<Change> changes;
+      for (std::size_t each = key; each < std::min(key + 100, first + count); ++each)
+        changes.push_back(change_of(each, value_bytes));
+      save(changes);
+    }
+  }
+  void save(const std::vector<Change>& changes) {
+    for (TestOwner* owner : {&first_, &second_}) {
+      ASSERT_THAT(owner->write(next_, changes), testing::AnyOf(DataStatus::kOk, DataStatus::kKept));
+      ASSERT_EQ(owner->write(0, {}, next_ + changes.size() - 1), DataStatus::kOk);
+    }
+    next_ += changes.size();
+    run_for(20ms);
+  }
+  Change change_of(std::size_t key, std::size_t value_bytes) {
+    std::string& value = model_[std::to_string(key)] = std::to_string(++values_);
+    value.resize(value_bytes, static_cast<char>(values_));
+    return {std::to_string(key), value};
+  }
+  void expect_all(TestOwner& owner) {
+    for (const auto& [key, value] : model_) ASSERT_EQ(owner.read(key), value) << key;
+  }
+  protocol::FlashReport report(protocol::ServerId id) {
+    return server(id).holdings.flash_report().value();
+  }
+  const Object& stored(const std::string& key) {
+    const Table& table = *server(1).holdings.find(kHeap)->shard(0).held()->find(kContainer);
+    return *table.find(table.hash_of(key), key);
+  }
+  bool reads_sound(const std::string& key) {
+    const auto object =
+        first_.ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, key}).object.value();
+    return object.checksum == protocol::object_checksum(kHeap, kContainer, key, object.value);
+  }
+
+  TestOwner first_ = owner_at(1);
+  TestOwner second_ = owner_at(2);
+  std::map<std::string, std::string> model_;
+  std::uint64_t next_ = 1;
+  std::uint64_t values_ = 0;
+};
+
+TEST_F(Flash, ReadsAndScansValuesOfEverySize) {
+  std::size_t key = 0;
+  std::size_t bytes = 0;
+  for (const std::size_t size : {1, 64, 256, 2016, 2100, 4095, 4096, 30'000, 65'536}) {
+    save(std::exchange(key, key + 10), 10, size);
+    bytes += 10 * size;
+  }
+  EXPECT_EQ(report(1).spilled_bytes, bytes);
+  expect_all(first_);
+  EXPECT_EQ(first_.read_datagram("25"), protocol::ReadStatus::kFound);
+  EXPECT_EQ(first_.read_datagram("85"), protocol::ReadStatus::kUseStream);
+  std::map<std::string, std::string> scanned;
+  for (std::optional<std::uint64_t> from = 0; from;) {
+    const auto page = first_.ask_for<protocol::ScanResult>(protocol::Scan{0, kContainer, *from});
+    for (const auto& item : page.items) EXPECT_TRUE(scanned.emplace(item.key, item.value).second);
+    from = page.next_hash;
+  }
+  EXPECT_EQ(scanned, model_);
+}
+
+TEST_F(Flash, ErasingCountingAndListingKeysReadNothing) {
+  save(0, 100, 256);
+  save({{"7", std::nullopt}});
+  EXPECT_EQ(first_.read("7"), std::nullopt);
+  EXPECT_EQ(first_.ask_for<protocol::CountResult>(protocol::Count{0, kContainer}).objects, 99U);
+  EXPECT_FALSE(
+      first_.ask_for<protocol::ScanResult>(protocol::Scan{0, kContainer, 0, true}).items.empty());
+  EXPECT_EQ(report(1).reads, 0U);
+}
+
+TEST_F(Flash, OnlyASavedValueSpills) {
+  ASSERT_EQ(first_.write(1, {change_of(1, 256)}), DataStatus::kOk);
+  run_for(1s);
+  EXPECT_EQ(report(1).written_bytes, 0U);
+  ASSERT_EQ(first_.write(0, {}, 1), DataStatus::kOk);
+  run_for(1s);
+  EXPECT_EQ(report(1).spilled_bytes, 256U);
+}
+
+TEST_F(Flash, AFailedWriteLosesNothing) {
+  server(1).flash->fails_writes = true;
+  save(0, 100, 256);
+  EXPECT_EQ(report(1).spilled_bytes, 0U);
+  server(1).flash->fails_writes = false;
+  run_for(1s);
+  EXPECT_EQ(report(1).spilled_bytes, 100U * 256);
+  expect_all(first_);
+}
+
+TEST_F(Flash, AnEarlierRecordOfTheSameKeyDoesNotPass) {
+  save(1, 1, 256);
+  const auto record_of = [this] {
+    return server(1).flash->value_of(stored("1")).data() - sizeof(RecordHead);
+  };
+  const std::string earlier(record_of(), record_bytes(256));
+  save(1, 1, 256);
+  earlier.copy(record_of(), earlier.size());
+  EXPECT_FALSE(reads_sound("1"));
+}
+
+TEST_F(Flash, TheScrubberMendsADamagedRecord) {
+  save(0, 10, 256);
+  ++server(1).flash->value_of(stored("3"))[100];
+  run_for(130s);
+  EXPECT_EQ(server(1).holdings.total(&WorkerCounts::scrub_finds), 1U);
+  expect_all(first_);
+}
+
+TEST_F(Flash, AValueComesBackOnceTheDriveGivesIt) {
+  save(0, 10, 256);
+  server(1).flash->fails_reads = true;
+  for (int i = 0; i < 500; ++i) ASSERT_FALSE(reads_sound("3"));
+  EXPECT_FALSE(server(1).holdings.store().flash()->has_failed());
+  server(1).flash->fails_reads = false;
+  run_for(1s);
+  expect_all(first_);
+}
+
+TEST_F(Flash, ADriveThatGivesNothingHasFailed) {
+  save(0, 50, 40'000);
+  server(1).flash->fails_reads = true;
+  for (const auto& [key, value] : model_) EXPECT_FALSE(reads_sound(key));
+  EXPECT_TRUE(server(1).holdings.store().flash()->has_failed());
+}
+
+TEST_F(Flash, ADriveThatHangsSendsReadersToTheOtherCopyAndHoldsUpNoWrite) {
+  save(0, 10, 256);
+  server(1).flash->hangs = true;
+  EXPECT_EQ(first_.status_of(protocol::Read{0, kContainer, "3"}), DataStatus::kNotServed);
+  EXPECT_EQ(first_.read_datagram("4"), protocol::ReadStatus::kNotServed);
+  EXPECT_EQ(first_.status_of(protocol::Scan{0, kContainer}), DataStatus::kNotServed);
+  save(5, 10, 256);
+  server(1).flash->hangs = false;
+  expect_all(first_);
+}
+
+TEST_F(Flash, OverwritesWriteUnderTwoBytesForEachAndStayWithinTheFile) {
+  constexpr std::size_t kKeys = 16'000;
+  constexpr std::size_t kBatch = 1000;
+  save(0, kKeys, 256);
+  const std::uint64_t before = report(1).written_bytes;
+  std::mt19937 random(1);
+  for (std::size_t done = 0; done < 8 * kKeys; done += kBatch) {
+    std::vector<Change> changes;
+    while (changes.size() < kBatch) changes.push_back(change_of(random() % kKeys, 256));
+    save(changes);
+  }
+  EXPECT_EQ(report(1).spilled_bytes, kKeys * 256);
+  EXPECT_LT(report(1).written_bytes - before, 2 * 8 * kKeys * 256);
+  const FlashSpace& space = *server(1).holdings.store().flash();
+  EXPECT_LT(space.bytes() - space.free_bytes(), kFlashBytesPerStored * kKeys * 256);
+  expect_all(first_);
+}
+
+class FullFlash : public Flash {
+ protected:
+  FullFlash() : Flash({.file_bytes = kMiB}) {}
+};
+
+TEST_F(FullFlash, KeepsTheRestInMemoryAndSpillsAgainAfterErasures) {
+  save(0, 200, 10'000);
+  EXPECT_THAT(report(1).spilled_bytes, testing::AllOf(testing::Gt(0U), testing::Lt(kMiB)));
+  expect_all(first_);
+  for (std::size_t key = 0; key < 200; ++key) {
+    if (key % 10 == 0) continue;
+    model_.erase(std::to_string(key));
+    save({{std::to_string(key), std::nullopt}});
+  }
+  run_for(3s);
+  EXPECT_EQ(report(1).spilled_bytes, 20U * 10'000);
+  expect_all(first_);
+}
+
+class ShortMemory : public Flash {
+ protected:
+  static constexpr std::uint64_t kMemoryBytes = 16 * kMiB;
+
+  ShortMemory()
+      : Flash({.capacity_bytes = 8 * kMemoryBytes,
+               .memory_bytes = kMemoryBytes,
+               .spills_everything = false}) {}
+
+  /// A second heap, which has its preferred copy on server 2.
+  void add_mirror_heap(std::size_t count, std::size_t value_bytes) {
+    record.heap = kHeap + 1;
+    set_members({{2}, {1}});
+    publish();
+    TestOwner owner = owner_at(1);
+    for (std::size_t key = 1; key <= count; ++key) {
+      ASSERT_EQ(owner.write(key, {{std::to_string(key), std::string(value_bytes, 'm')}}, key - 1),
+                DataStatus::kOk);
+    }
+    run_for(2s);
+  }
+  std::uint64_t stubs(protocol::HeapId heap) {
+    return server(1).holdings.find(heap)->shard(0).held()->find(kContainer)->residence().stubs;
+  }
+};
+
+TEST_F(ShortMemory, SpareMemoryWritesNothing) {
+  save(0, 1000, 10'000);
+  run_for(2s);
+  EXPECT_EQ(report(1).written_bytes + report(2).written_bytes, 0U);
+}
+
+TEST_F(ShortMemory, SecondCopiesSpillFirstAndArePromotedOncePreferred) {
+  save(0, 1000, 10'000);
+  add_mirror_heap(1000, 10'000);
+  EXPECT_EQ(stubs(kHeap), 0U);
+  EXPECT_GT(stubs(kHeap + 1), 500U);
+
+  set_members({{1}, {2}});
+  publish();
+  TestOwner owner = owner_at(1);
+  ASSERT_TRUE(owner.read("1"));
+  run_for(5s);
+  EXPECT_EQ(stubs(kHeap + 1), 0U);
+  EXPECT_GT(stubs(kHeap), 500U) << "a heap that nobody reads makes way";
+  expect_all(first_);
+}
+
+TEST_F(ShortMemory, HoldsFourTimesItsMemoryAndSaysThatReadsAreSlow) {
+  save(0, 6400, 10'000);
+  expect_all(first_);
+  run_for(2s);
+  EXPECT_LT(report(1).memory_used_bytes, kMemoryBytes);
+  EXPECT_GT(report(1).preferred_objects, 4000U);
+  EXPECT_EQ(report(2).preferred_objects, 0U);
+  EXPECT_EQ(server(1).holdings.ledger().overhead_bytes(), 0U);
+  const std::uint64_t written_bytes = report(1).written_bytes;
+  run_for(10s);
+  EXPECT_EQ(report(1).written_bytes, written_bytes) << "values go back and forth";
+}
+
+TEST_F(ShortMemory, ValuesTooSmallToSpillUseUpTheCreditBeforeTheMemory) {
+  constexpr std::uint64_t kBatchBytes = 1000 * protocol::footprint(6, 40);
+  std::size_t keys = 0;
+  while (first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{kBatchBytes, kBatchBytes})
+             .balance.credit_bytes >= kBatchBytes) {
+    ASSERT_NO_FATAL_FAILURE(save(std::exchange(keys, keys + 1000), 1000, 40));
+    ASSERT_FALSE(HasFailure());
+  }
+  EXPECT_GT(report(1).memory_used_bytes, kMemoryBytes * 3 / 4);
+  EXPECT_GT(used_bytes(1), server(1).holdings.capacity_bytes() * 9 / 10);
+}
+
+TEST(Stub, KeepsAFarPlaceInThirtyTwoBytesAndSeesItsFlippedBits) {
+  MemoryFlash device(16 * kGiB);
+  Store store({.capacity_bytes = kMiB, .flash = {&device, kMiB}});
+  FlashSpace::Place block = 0;
+  while (block < 12 * kGiB) block = store.flash()->open_block(false).value();
+  for (const std::uint32_t bytes : {256U, 4095U, 4096U, 1U << 20}) {
+    const RecordName name{block + 72, bytes, {Object::kMaxOwnerEpoch, Object::kMaxNumber}};
+    Object* stub = Object::make_stub(store.lane(0), 0, "8 B key.", name);
+    EXPECT_EQ(stub->slot_bytes(), bytes < 4096 ? 32U : 34U);
+    EXPECT_EQ(stub->key(), "8 B key.");
+    EXPECT_EQ(stub->value_bytes(), bytes);
+    EXPECT_EQ(stub->version(), name.version);
+    EXPECT_FALSE(stub->erased());
+    for (std::size_t bit = 8 * sizeof(Slot); bit < 8 * sizeof(Object); ++bit) {
+      char& byte = reinterpret_cast<char*>(stub)[bit / 8];
+      byte = static_cast<char>(byte ^ (1 << (bit % 8)));
+      if (const auto record = stub->record()) {
+        EXPECT_EQ(record->place, name.place) << bit;
+      }
+      byte = static_cast<char>(byte ^ (1 << (bit % 8)));
+    }
+    EXPECT_EQ(stub->record().value().place, name.place);
+  }
+}
+
+TEST(FlashFileTest, RefusesWhatItMustNotOrCannotUse) {
+  const cluster::ScratchFolder folder;
+  const auto expect_refusal = [](const std::filesystem::path& path, std::uint64_t bytes,
+                                 const std::string& saying) {
+    EXPECT_THAT([&] { const FlashFile file(path, bytes); },
+                testing::ThrowsMessage<InvalidArgument>(testing::HasSubstr(saying)));
+  };
+  const std::filesystem::path path = folder.path() / "flash";
+  {
+    const FlashFile in_use(path, kMiB);
+    expect_refusal(path, kMiB, "in use by another server");
+  }
+  expect_refusal(path, std::uint64_t{1} << 47, "has room for");
+  EXPECT_EQ(FlashFile(path, 2 * kMiB).bytes(), 2 * kMiB);
+  std::ofstream(folder.path() / "notes") << "precious";
+  expect_refusal(folder.path() / "notes", kMiB, "holds something else");
+  EXPECT_EQ(std::filesystem::file_size(folder.path() / "notes"), 8U);
+}
+
+}  // namespace
+}  // namespace farheap::server
