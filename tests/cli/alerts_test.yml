@@ -77,3 +77,13 @@ tests:
       - expr: count(ALERTS{alertstate="firing", alertname=~".*(Disk|Shards).*"})
         eval_time: 65m
         exp_samples: [{labels: '{}', value: 5}]
+
+  - name: everything wrong with flash
+    interval: 1m
+    input_series:
+      - {series: 'farheap_server_flash_preferred_objects{instance="a"}', values: 5x20}
+      - {series: 'farheap_server_flash_errors_total{instance="a"}', values: 0+1x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname=~".*(Flash|MemoryShort).*"})
+        eval_time: 15m
+        exp_samples: [{labels: '{}', value: 2}]

@@ -29,7 +29,7 @@ TEST(Units, KeepRestartingANodeThatCannotStartYet) {
 class Metrics : public ShellTest {
  protected:
   cluster::ClusterOptions pool_options() const override {
-    return {.server = {.disk = true}, .metrics = true};
+    return {.server = {.disk = true, .flash = true}, .metrics = true};
   }
 
   /// Whether the expression comes to have a result.

@@ -87,6 +87,21 @@ TEST_F(Load, AHotServerIsCooledBySwapsAloneAgainAndAgain) {
   EXPECT_EQ(moves(), 0U);
 }
 
+TEST_F(Load, AHotServerPassesNoReadsToSecondCopiesOnFlash) {
+  policy = {.read_width = 1, .scatter_width = 1, .shard_count = 4};
+  start(4);
+  open_heaps(100);
+  for (ModelServer& each : servers)
+    each.flash = protocol::FlashReport{.memory_bytes = UINT64_MAX, .spilled_bytes = 1};
+  heat(1);
+  const std::size_t before = transactions_with_writes;
+  serve_for(1s);
+  EXPECT_EQ(transactions_with_writes, before);
+  serve_for(60s);
+  EXPECT_GT(moves(), 0U);
+  EXPECT_LT(hottest(), 0.75);
+}
+
 TEST_F(Load, SwapsKeepHeapsNarrowAndThenStop) {
   start(16);
   open_heaps(40);

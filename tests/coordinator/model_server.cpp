@@ -70,7 +70,8 @@ Heartbeat ModelServer::heartbeat(const ShardSizes& sizes,
                  .credit_bytes = credit_bytes,
                  .busy_percent = busy_percent,
                  .unreached = unreached,
-                 .is_short_of_tombstone_room = !has_room_for_tombstones};
+                 .is_short_of_tombstone_room = !has_room_for_tombstones,
+                 .flash = flash};
   for (const auto& [heap, holding] : holdings_) {
     const HeapRecord& record = records.at(heap);
     HeapReport report{heap, record.epoch, record.id, 0, {}, sees_owners, hears_owners, ended_owner};

@@ -28,6 +28,7 @@ struct ModelServer {
   bool fills_take_space = false;  // Before they are done.
   bool has_room_for_tombstones = true;
   bool gets_records = true;
+  std::optional<protocol::FlashReport> flash;
   std::vector<protocol::UnreachedPeer> unreached;
   bool sees_owners = false;
   bool hears_owners = false;

@@ -1,4 +1,5 @@
 // Where shards go: for new heaps, and as the pool grows, shrinks and fills unevenly.
+#include <array>
 #include <cmath>
 
 #include "coordinator/model_pool.hpp"
@@ -15,6 +16,23 @@ TEST_F(Placement, AHeapReadsFromFourServersAndKeepsItsSecondCopiesOnFourOthers) 
   run_for(10s);
   EXPECT_EQ(members(heap, 0).size(), 4U);
   EXPECT_EQ(members(heap).size(), 8U);
+}
+
+TEST_F(Placement, WithFlashEachOfAHeapsEightServersHasAnEvenShareOfBothRoles) {
+  start(20);
+  for (ModelServer& each : servers) each.flash = FlashReport{.memory_bytes = 1};
+  run_for(1s);
+  const HeapId heap = open("a", kMiB);
+  run_for(60s);
+  EXPECT_EQ(members(heap).size(), 8U);
+  std::map<ServerId, std::array<int, 2>> copies;
+  for (const Shard& shard : record(heap).shards) {
+    for (const std::size_t role : {0, 1}) ++copies[shard.members[role].server][role];
+  }
+  for (const auto& [id, by_role] : copies) {
+    EXPECT_EQ(by_role[0], 8);
+    EXPECT_NEAR(by_role[1], 8, 1);
+  }
 }
 
 TEST_F(Placement, AFleetsServersAreEachReadByAboutAsManyHeaps) {

@@ -30,6 +30,21 @@ std::size_t leave_a_server_dead(cluster::LocalCluster& pool) {
   return 1;
 }
 
+/// Of the servers that are up.
+Report flash_totals(const cluster::LocalCluster& pool) {
+  const nlohmann::json status = nlohmann::json::parse(pool.status().json);
+  Report report;
+  for (const std::string name : {"memory_bytes", "memory_used_bytes", "spilled_bytes",
+                                 "preferred_objects", "reads", "written_bytes"}) {
+    std::uint64_t sum = 0;
+    for (const nlohmann::json& server : status.at("servers")) {
+      if (!server.at("flash").is_null()) sum += server.at("flash").at(name).get<std::uint64_t>();
+    }
+    report.set("flash_" + name, sum);
+  }
+  return report;
+}
+
 }  // namespace
 
 Report Rig::crash(Parent& parent, const Report& report) {
@@ -46,6 +61,7 @@ void Rig::declare(Flags& flags) {
   flags.add("--disk", disk, "Servers save to disks, which are folders in $TMPDIR");
   flags.add("--flash", flash, "Servers spill to flash files in $TMPDIR");
   flags.add("--memory-per-byte", memory_per_byte, "With --flash, the pool's for each byte of data");
+  flags.add("--flash-per-byte", flash_per_byte, "And its files', if less than the capacity needs");
   flags.add("--coordinator-flags", coordinator_flags, "Such as '--read-width=8 --shards=128'");
 }
 
@@ -58,11 +74,14 @@ cluster::ClusterOptions Rig::pool_options() const {
   std::uint64_t memory_bytes = options.server.capacity_bytes;
   if (flash) {
     options.server.flash = true;
-    memory_bytes = options.server.memory_bytes =
-        static_cast<std::uint64_t>(memory_per_byte * static_cast<double>(data_bytes) / servers);
+    const auto share = [this](double per_byte) {
+      return static_cast<std::uint64_t>(per_byte * static_cast<double>(data_bytes) / servers);
+    };
+    memory_bytes = options.server.memory_bytes = share(memory_per_byte);
+    options.server.flags = {"--flash-file-size=" + std::to_string(share(flash_per_byte))};
   }
   if (preallocate) {
-    options.server.flags = {"--preallocate=" + std::to_string(memory_bytes)};
+    options.server.flags.push_back("--preallocate=" + std::to_string(memory_bytes));
   }
   options.server.disk = disk;
   options.server.cpus = plan.servers;
@@ -105,6 +124,7 @@ Report Rig::run(const Experiment& experiment) const {
       const double wrong = report.number("wrong") + check.number("wrong");
       report.merge(check).set("dead_servers_in_check", *dead_servers).set("wrong", wrong);
     }
+    if (flash) report.merge(flash_totals(pool));
     pin_process(allowed);
     return report;
   } catch (const InvalidArgument&) {

@@ -40,7 +40,7 @@ struct Rig {
   static Report crash(Parent& parent, const Report& report);
 
   /// Adds --cap, --data, --cores, --servers, --delay, --preallocate, --disk, --flash,
-  /// --memory-per-byte and --coordinator-flags.
+  /// --memory-per-byte, --flash-per-byte and --coordinator-flags.
   void declare(Flags& flags);
   CpuPlan cpus() const { return CpuPlan::share_out(cores, servers); }
   /// Has room for two copies of the data after the loss of a server.
@@ -61,6 +61,8 @@ struct Rig {
   bool flash = false;
   /// With flash, the servers' memory for each byte of values.
   double memory_per_byte = 1.65;
+  /// And the size of their files. Zero is what their capacity needs.
+  double flash_per_byte = 0;
   std::string coordinator_flags;
 };
 

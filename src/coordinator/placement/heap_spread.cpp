@@ -9,6 +9,17 @@ Role role_of(const protocol::Shard& shard, ServerId server) {
   return shard.members.front().server == server ? Role::kPreferred : Role::kSecond;
 }
 
+Widths Widths::of(const Pool& pool) {
+  const std::size_t both = pool.policy.read_width + pool.policy.scatter_width;
+  const bool has_flash = std::ranges::any_of(pool.roster.servers(), [](const auto& entry) {
+    const Server& server = entry.second;
+    return server.up() && server.latest.flash &&
+           server.latest.flash->memory_bytes < server.about.capacity_bytes;
+  });
+  if (has_flash) return {both, both, true};
+  return {pool.policy.read_width, pool.policy.scatter_width};
+}
+
 HeapSpread::HeapSpread(const Pool& pool, const Heap& heap, const PoolFullness& fullness)
     : shard_count_(heap.record.shards.size()) {
   auto& [preferred, second] = roles_;
@@ -26,11 +37,11 @@ HeapSpread::HeapSpread(const Pool& pool, const Heap& heap, const PoolFullness& f
   const auto servers =
       static_cast<std::size_t>(std::ceil(share * static_cast<double>(fullness.servers)));
   const std::size_t needed = (std::min(servers, pool.catalog.names().size()) * 5 + 7) / 8;
-  const std::size_t read_width = pool.policy.read_width;
+  const auto [read_width, scatter, shares_roles] = Widths::of(pool);
   preferred.width = std::max(needed, read_width);
   // Second copies cost no read packets, so they spread a little if that puts every server to use.
-  const std::size_t scatter = pool.policy.scatter_width;
-  const bool within_reach = fullness.servers <= read_width + scatter + (scatter / 2);
+  const bool within_reach =
+      !shares_roles && fullness.servers <= read_width + scatter + (scatter / 2);
   second.width = std::max({needed, scatter, within_reach ? fullness.servers : 0});
 }
 

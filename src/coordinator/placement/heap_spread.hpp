@@ -17,6 +17,17 @@ enum class Role : std::uint8_t { kPreferred, kSecond };
 
 Role role_of(const protocol::Shard& shard, ServerId server);
 
+/// Over how many servers a heap's copies of each role lie, unless it is large.
+struct Widths {
+  static Widths of(const Pool& pool);
+
+  std::size_t read = 0;
+  std::size_t scatter = 0;
+  /// With flash, only preferred copies take much memory. So a heap has as many servers as without,
+  /// but each has both roles.
+  bool shares_roles = false;
+};
+
 /// Counts only servers that take shards. A shard that is moving counts where it will end up.
 class HeapSpread {
  public:

@@ -98,15 +98,19 @@ class Dealer {
     shuffle(ranked_.size(), pool.random,
             [&](std::size_t i, std::size_t j) { std::swap(ranked_[i], ranked_[j]); });
     std::ranges::stable_sort(ranked_, {}, [&](const Server* server) { return load(*server); });
-    const std::size_t width = std::min<std::size_t>(pool.policy.read_width, ranked_.size());
+    const Widths widths = Widths::of(pool);
+    const std::size_t width = std::min(widths.read, ranked_.size());
     // Either role takes as many bytes. Left to chance, some servers would get half as many reads
     // again as the mean, and a query waits for its slowest server.
-    if (const std::size_t both = width + pool.policy.scatter_width; ranked_.size() >= both) {
+    if (const std::size_t both = width + widths.scatter;
+        !widths.shares_roles && ranked_.size() >= both) {
       std::ranges::stable_sort(std::span(ranked_).first(both), {}, surplus_of_preferred);
     }
     preferred_ = std::span(ranked_).first(width);
     for (const Server* server : preferred_) preferred_capacity_ += server->capacity();
-    choose_seconds(width);
+    widths.shares_roles ? seconds_.assign(preferred_.begin(), preferred_.end())
+                        : choose_seconds(width);
+    evens_roles_ = widths.shares_roles;
   }
 
   Shard deal(const Heap& heap) {
@@ -118,7 +122,15 @@ class Dealer {
                                  kMostUnevenDeal * static_cast<double>(heap.record.shards.size()) *
                                      server.capacity();
     };
-    const Server* first = lightest(preferred_, has_less_than_its_share);
+    const auto is_behind = [&](const Server& server) {
+      const auto dealt = [&](const Server* one) {
+        return preferred_dealt_[one->id()] / one->capacity();
+      };
+      return std::ranges::none_of(
+          preferred_, [&](const Server* other) { return dealt(other) < dealt(&server); });
+    };
+    const Server* first = evens_roles_ ? lightest(preferred_, is_behind)
+                                       : lightest(preferred_, has_less_than_its_share);
     ++preferred_dealt_[first->id()];
     const auto apart = [&](const Server& server) { return !pool_.too_close(server, *first); };
     const Server* second = lightest(seconds_, apart);
@@ -178,6 +190,7 @@ class Dealer {
   double preferred_capacity_ = 0;
   std::map<ServerId, double> preferred_dealt_;
   std::vector<Server*> seconds_;
+  bool evens_roles_ = false;
 };
 
 /// Whether this leader has told it that it may stop for good, or an earlier one's word may still be
