@@ -22,6 +22,7 @@ class ReadersLoad : public Scenario {
   void declare(Flags& flags) override {
     shape_.declare(flags);
     flags.add("--publish", version_, "Only publish the table, which must become this version");
+    flags.add("--read-width", read_width_, "With --publish: how many servers serve it");
     flags.add("--seconds", seconds_, "How long to read");
     flags.add("--start-at", start_at_s_, "The Unix time at which all machines start reading");
   }
@@ -29,7 +30,7 @@ class ReadersLoad : public Scenario {
   Report publish() const {
     Heap heap = Heap::open("draft");
     fill_table(heap, shape_, version_);
-    heap.publish(kTableName);
+    heap.publish(kTableName, {.read_width = read_width_});
     return Report().set("version", version_);
   }
 
@@ -73,6 +74,7 @@ class ReadersLoad : public Scenario {
 
   Shape shape_;
   std::uint64_t version_ = 0;
+  unsigned read_width_ = 0;
   double seconds_ = 10;
   std::uint64_t start_at_s_ = 0;
 };
