@@ -94,10 +94,13 @@ TEST_F(Load, AHotServerPassesNoReadsToSecondCopiesOnFlash) {
   for (ModelServer& each : servers)
     each.flash = protocol::FlashReport{.memory_bytes = UINT64_MAX, .spilled_bytes = 1};
   heat(1);
-  const std::size_t before = transactions_with_writes;
-  serve_for(1s);
-  EXPECT_EQ(transactions_with_writes, before);
+  std::map<HeapId, Shard> before;
+  for (const HeapId heap : heaps) before[heap] = record(heap).shards[0];
   serve_for(60s);
+  for (const auto& [heap, was] : before) {
+    const Shard& is = record(heap).shards[0];
+    EXPECT_TRUE(is.epoch != was.epoch || is.members == was.members) << "a swap in heap " << heap;
+  }
   EXPECT_GT(moves(), 0U);
   EXPECT_LT(hottest(), 0.75);
 }

@@ -27,6 +27,7 @@ Holdings::Holdings(protocol::ServerId self, const StoreOptions& options, std::ui
       capacity_bytes_(options.capacity_bytes),
       store_(options),
       ledger_(store_, options.capacity_bytes),
+      reader_places_(options.memory_bytes()),
       counts_(options.lanes) {}
 
 std::uint64_t Holdings::total(WorkerCounts::Count WorkerCounts::* count) const {

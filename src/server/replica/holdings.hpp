@@ -128,7 +128,7 @@ class Holdings {
   Store store_;
   Ledger ledger_;
   FillBoard fills_;
-  ReaderPlaces reader_places_{capacity_bytes_};
+  ReaderPlaces reader_places_;
   std::vector<WorkerCounts> counts_;
   std::atomic<std::uint64_t> depositions_{0};
 
