@@ -18,6 +18,7 @@ These are the scenarios, their output and their targets, as of release 0.7. [The
 | [`paused-pool`](#paused-pool) | Do resident objects stay fast when no server answers? |
 | [`full-pool`](#full-pool) | How fast does a full pool refuse, and does all else still work? |
 | [`clone`](#clone) | What does a clone cost the main job? |
+| [`reader-rate`](../published-heaps.md#figures) | Is a published heap's reader as fast as an owner? |
 | [`redeploy`](../../docs/reference/handover.md) | What does it cost to hand a heap under load to a new process? |
 | [`failover`](#failover) | What does the death of a server with 30 GB cost? |
 | [`catch-up`](#catch-up) | How much is copied when servers go away and come back? |

@@ -80,7 +80,9 @@ TEST_F(PublishedCopy, AReadOnlyKeyIsRefusedEveryRequestButAReaders) {
   TestOwner reader = analyst();
   ASSERT_EQ(reader.greet(), kOk);
   const auto try_kind = [&]<class Kind>(const Kind& request) {
-    const auto is_one_of = []<class... Any>(Any...) { return (std::is_same_v<Kind, Any> || ...); };
+    const auto is_one_of = []<class... Any>(const Any&...) {
+      return (std::is_same_v<Kind, Any> || ...);
+    };
     if (!is_one_of(Ping{})) {
       EXPECT_NE(stranger.status_of(request), DataStatus::kOk) << typeid(Kind).name();
     }
