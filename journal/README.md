@@ -18,6 +18,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
 | What breaks at billions of objects? | [real-size](real-size.md) |
 | What breaks at 4,000 heaps? | [fleet](fleet.md) |
+| Do 300 programs on 80 servers outlast a lost rack and a power cut, and 1,000 readers theirs? | [customers-fleet](customers-fleet.md) |
 
 ## Local memory and threads
 
@@ -36,7 +37,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Who evicts when every core is busy? | [partitioned-memory](partitioned-memory.md) |
 | How cheap can an object that is wanted once be? | [one-hit-objects](one-hit-objects.md) |
 | Where does the cap go, and what would more of it buy? | [denser-cache](denser-cache.md) |
-| What would another budget do? | [insight](insight.md) |
+| How does a program show why it is slow, and what another budget would do? | [insight](insight.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
 | Which queries are late at 12 million a second, and why? | [late-queries](late-queries.md) |
 | What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
