@@ -223,7 +223,7 @@ class HotKeyLoader {
   }
 
   void fetch(const ObjectSpace& space, std::span<const Fetcher::Wanted> objects) {
-    if (unwrap(space).is_open()) heap_.fetcher().prefetch(core_of(space), objects, Access::kNormal);
+    if (unwrap(space).is_open()) heap_.misses().prefetch(core_of(space), objects, Access::kNormal);
   }
 
   // Those that found no fetch free get another chance.

@@ -22,6 +22,7 @@
 #include "runtime/heap/heap_credit.hpp"
 #include "runtime/heap/heap_meters.hpp"
 #include "runtime/heap/journal_credit.hpp"
+#include "runtime/heap/misses.hpp"
 #include "runtime/heap/space_table.hpp"
 #include "runtime/heap/written_shards.hpp"
 #include "runtime/interface/lost_shards.hpp"
@@ -196,6 +197,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   const ShardDeal& deal() const { return deal_; }
   HeapMeters& meters() { return meters_; }
   Fetcher& fetcher() { return fetcher_; }
+  Misses& misses() { return misses_; }
   Outbox& outbox() { return outbox_; }
   Barrier& barrier() { return barrier_; }
   /// It changes while the pool is taking or saving writes.
@@ -252,6 +254,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   ShardDeal deal_{engine_->roster().partitions()};
   HeapMeters meters_{engine_->store()};
   Fetcher fetcher_;
+  Misses misses_{*this, *engine_, fetcher_};
   LostShards lost_shards_;
   /// It outlasts `close`, for the calls that other threads are still in.
   const std::shared_ptr<client::HeapSession> session_;

@@ -1,12 +1,10 @@
-// One heap's misses: it starts fetches, makes their answers resident, and lets callers wait for
-// them.
+// One heap's fetches: it starts them, and makes their answers resident. `Misses` waits for them.
 //
 // An answer is installed only if its fetch still stands in the index. A write removes it from
 // there, so a slow reply can never displace a newer value, however long after that it comes. A
 // waiter does the same to a fetch that a stopped thread is holding up, and starts its own.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <deque>
 #include <exception>
@@ -17,14 +15,13 @@
 #include "client/reader/reader.hpp"
 #include "farheap/object_space.hpp"
 #include "runtime/engine.hpp"
-#include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
 
 class CoreHeap;
 struct Counters;
 
-class Fetcher final : private client::ReadSink, private ReplySource {
+class Fetcher final : private client::ReadSink {
  public:
   struct Wanted {
     bool is_guess() const { return most_bytes != SIZE_MAX; }
@@ -40,30 +37,31 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     /// No access needs it yet.
     bool is_ahead = false;
   };
+  enum class Outcome : std::uint8_t { kNoFetchFree, kPresent, kStarted, kRestarted, kAbsent };
+  struct Start {
+    client::LaneIndex lane;
+    Outcome outcome;
+    std::uint32_t generation;
+    /// The object's fetch, if one is under way.
+    Fetch* fetch;
+  };
+  static constexpr std::size_t kStartsAtOnce = 32;
 
   Fetcher(CoreHeap& heap, Engine& engine);
 
-  /// A hint that `prefetch` is about to be given this object.
-  void expect_start(std::uint64_t hash) const;
-  /// Skips what it cannot start at once.
-  void prefetch(CoreSpace& space, std::span<const Wanted> objects, Access access);
-  /// For a thread that takes turns: starts each object's fetch, or joins the one under way. They
-  /// leave with one of its next exchanges on `lane`. An object's watch changes when it is worth
-  /// looking for it again, and is empty if that is so now or no fetch is free.
-  void start_in_turn(CoreSpace& space, std::span<const Wanted> objects, const Turn& turn,
-                     client::LaneIndex lane, std::span<Watch> watches);
-  /// A stage of a turn: takes in this thread's replies, and sends its reads if those have
-  /// gathered for long enough. True if a reply came.
-  bool exchange(const Turn& turn, client::LaneIndex lane, Duration gather_time);
-  /// Returns when it is worth looking for the object again, or throws why it cannot be had.
-  /// `patience` starts empty, and lasts for one access.
-  void await(CoreSpace& space, std::string_view key, std::uint64_t hash, Access access,
-             std::optional<Patience>& patience, Instant latest = Instant::max());
-  /// Waits a little for what the caller's last prefetch started, and loads it into this core's
-  /// cache.
-  void await_prefetched();
-  /// Returns once the object is not being read on its reply.
-  void await_reader(const CoreSpace& space, std::string_view key, std::uint64_t hash);
+  /// Starts each object's fetch, or finds what is in its slot. Each start comes with its lane,
+  /// where its read is left queued. There may be `kStartsAtOnce` of them.
+  void start_all(CoreSpace& space, std::span<const Wanted> objects, std::span<Start> starts,
+                 Access access, Instant now);
+  Outcome start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
+                Instant now);
+  /// What the key's slot holds, or zero.
+  std::uint64_t content_for(const CoreSpace& space, std::string_view key, std::uint64_t hash);
+  bool is_being_read(std::uint64_t content) const;
+  /// How many fetches have failed.
+  std::uint64_t failures() const { return failure_serial_.load(); }
+  /// Throws why one with this hash has, since the count was as given.
+  void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
   /// Indexes a new entry, and cancels any fetch of it. False if its key has an entry already or is
   /// being read on its reply, or if the space does not admit it. If it throws, it has discarded the
   /// entry.
@@ -71,6 +69,11 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Where an object should go that is becoming resident without a fetch.
   Queue queue_for(std::uint64_t hash, Access access, std::size_t entry_bytes);
 
+  /// For whoever polls the reader: makes entries of answers that had found no room.
+  void retry_kept(Instant now) {
+    while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
+    }
+  }
   /// Moves along the fetches that nobody seems to have waited for since then.
   bool poll_neglected(Instant now, Instant since) {
     retry_kept(now);
@@ -92,6 +95,13 @@ class Fetcher final : private client::ReadSink, private ReplySource {
  private:
   friend class OwnFetches;
 
+  /// How a fetch is to travel.
+  struct Way {
+    Hold hold;
+    client::LaneIndex lane;
+    std::uint32_t thread_number;
+    Access access;
+  };
   struct Failure {
     std::uint64_t serial;
     std::uint64_t hash;
@@ -117,59 +127,15 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     bool exists;
     std::string_view value;
   };
-  struct LanePoller final : ReplySource {
-    client::Polled poll(Instant now, client::Pace pace) override {
-      return fetcher->poll_lane(lane, now, pace);
-    }
-
-    Fetcher* fetcher = nullptr;
-    client::LaneIndex lane = client::kCommonLane;
-  };
-  enum class Outcome : std::uint8_t { kNoFetchFree, kPresent, kStarted, kRestarted, kAbsent };
-  struct Start {
-    client::LaneIndex lane;
-    Outcome outcome;
-    std::uint32_t generation;
-    /// The object's fetch, if one is under way.
-    Fetch* fetch;
-  };
-  static constexpr std::size_t kStartsAtOnce = 32;
   /// A fetch with this many restarts is left to run.
   static constexpr std::uint8_t kMostRestarts = 3;
 
-  client::Polled poll(Instant now, client::Pace pace) override {
-    retry_kept(now);
-    return {reader_.poll(now, pace)};
-  }
-  client::Polled poll_lane(client::LaneIndex lane, Instant now, client::Pace pace);
-  client::LaneIndex kept_lane_for(std::uint64_t hash, std::uint32_t thread_number) const;
-  client::Pace pace_at(Instant now) const;
-  /// Stops at the first that finds no fetch free, and then returns false.
-  bool start_and_send(CoreSpace& space, std::span<const Wanted> objects, Access access, Instant now,
-                      client::Pace pace);
-  void note_miss(CoreSpace& space, std::uint64_t hash, Instant now);
-  /// Each start comes with its lane.
-  void start_all(CoreSpace& space, std::span<const Wanted> objects, std::span<Start> starts,
-                 Access access, Instant now);
-  Outcome start(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
-                Instant now);
-  static void prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, client::LaneIndex lane,
+  static void prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, const Way& way,
                       Instant now);
   /// For a fetch that has its slot: whether the pool surely has no such object.
   bool is_ruled_out(Fetch& fetch);
   void claim_slot(CoreSpace& space, Start& start, Instant now);
-  /// What the key's slot holds, or zero.
-  std::uint64_t content_for(const CoreSpace& space, std::string_view key, std::uint64_t hash);
-  bool is_being_read(std::uint64_t content) const;
-  /// Returns once that slot's value is not being read on its reply.
-  void wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant latest);
-  void wait_for_all(std::span<const Lookahead::Fetching> fetches, Instant deadline);
   bool is_held_up(const Fetch& fetch, Instant now);
-  bool try_restart(CoreSpace& space, const Wanted& object, Access access, client::LaneIndex lane,
-                   Instant now);
-  void wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant now, Instant deadline,
-                      FunctionRef<bool(client::LaneIndex, Instant)> restart);
-  void warm(const Lookahead::Fetching& arrival) const;
   Index::Slot* find(const Index::Locked& home, const CoreSpace& space, std::string_view key);
   Allocation allocation_for(const Fetch& fetch, std::size_t value_bytes);
   void install(Fetch& fetch, Entry& entry, bool exists, std::string_view value, Instant now);
@@ -181,7 +147,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   /// Whoever waits for it starts another.
   void withdraw(Fetch& fetch);
   void fail(Fetch& fetch, std::exception_ptr error);
-  void throw_if_failed(std::uint64_t hash, std::uint64_t after_serial);
 
   /// For a fetch that goes on without the reader.
   static void take_over(Fetch& fetch) {
@@ -189,10 +154,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
     fetch.restarts.store(kMostRestarts, std::memory_order_relaxed);
   }
   void keep_until_room(Fetch& fetch, bool exists, std::string_view value, Instant now);
-  void retry_kept(Instant now) {
-    while (kept_bytes_.load(std::memory_order_relaxed) != 0 && install_kept(now)) {
-    }
-  }
   bool install_kept(Instant now);
   void give_up_on(const KeptAnswer& answer);
 
@@ -217,8 +178,6 @@ class Fetcher final : private client::ReadSink, private ReplySource {
   Store& store_;
   const FetchPool::Reserve reserve_{engine_.fetches()};
   client::Reader reader_;
-  /// The last is for all the kept lanes.
-  std::array<LanePoller, client::kFirstKeptLane + 1> lane_pollers_;
   std::atomic<std::uint64_t> failure_serial_{0};
   std::atomic<bool> stopped_{false};
   std::atomic<std::size_t> kept_bytes_{0};

@@ -83,7 +83,7 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
   for (std::uint64_t bits = unfound; bits != 0;) {
     const std::size_t i = take_lowest(bits);
     prefetch_for_read(homes[i] + (homes[i]->spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
-    space_->heap().fetcher().expect_start(hashes[i]);
+    space_->heap().misses().expect_start(hashes[i]);
   }
   contended_ = runtime::ContendedKeys::of_this_thread.among({hashes.data(), keys.size()});
   // Page walks overlap here, but not between visits, whose locked instructions keep them apart.
@@ -115,7 +115,7 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
                          .most_bytes = most_bytes,
                          .is_ahead = loaded_keys == kKeysLoadedByPrefetch});
   }
-  if (!missing.empty()) space_->heap().fetcher().prefetch(*space_, missing, access);
+  if (!missing.empty()) space_->heap().misses().prefetch(*space_, missing, access);
 }
 
 std::uint64_t KeyBatch::same_as(std::size_t index, std::uint64_t candidates) const {
@@ -169,7 +169,7 @@ void KeyBatch::visit(Order order, FunctionRef<void(std::size_t)> visit) const {
   FoundKey::of_this_thread.space = nullptr;
   {
     const runtime::TracedWait traced(*space_);
-    space_->heap().fetcher().await_prefetched();
+    space_->heap().misses().await_prefetched();
   }
   for (std::uint64_t bits = remote_; bits != 0;) visit(take_lowest(bits));
 }

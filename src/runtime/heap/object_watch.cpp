@@ -53,7 +53,7 @@ bool was_asked_for(const CoreSpace& objects, std::string_view key) {
 
 // The first is the one that missed.
 void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Access access) {
-  Fetcher& fetcher = objects.heap().fetcher();
+  Misses& misses = objects.heap().misses();
   absl::InlinedVector<Fetcher::Wanted, Neighbours::kReach> wanted;
   for (const std::uint64_t& id : ids) {
     if (!wanted.empty() && !objects.heap().hooks().may_guess(id)) continue;
@@ -62,9 +62,9 @@ void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Acce
                       .hash = objects.hash(key),
                       .most_bytes = wanted.empty() ? SIZE_MAX : kLargestNeighbourBytes,
                       .is_neighbour = !wanted.empty()});
-    fetcher.expect_start(wanted.back().hash);
+    misses.expect_start(wanted.back().hash);
   }
-  fetcher.prefetch(objects, wanted, access);
+  misses.prefetch(objects, wanted, access);
 }
 
 }  // namespace

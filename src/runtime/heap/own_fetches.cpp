@@ -38,6 +38,7 @@ OwnFetches::~OwnFetches() {
 }
 
 void OwnFetches::begin_starts() {
+  thread_number_ = Scheduler::pins().thread().thread_number();
   const Roster::View& view = Roster::last_view();
   const ShardDeal& deal = space_.heap().deal();
   const std::array<std::uint64_t, 3> cause{deal.revision(), view.shares, view.own_share};
@@ -86,10 +87,9 @@ bool OwnFetches::try_find_free() {
   if (free_.empty() && !try_find_free()) [[unlikely]]
     return {};
   Fetch& fetch = *free_.back();
-  Fetcher::prepare(fetch, space_, {key, hash}, client::kCommonLane, now);
-  fetch.bulk = false;
+  Fetcher::prepare(fetch, space_, {key, hash},
+                   {Hold::kOwn, client::kCommonLane, thread_number_, Access::kNormal}, now);
   fetch.may_pass = may_pass;
-  fetch.hold.store(Hold::kOwn, std::memory_order_relaxed);
   {
     Index::Locked home(store_.index, hash);
     fetch.leavings = static_cast<std::uint8_t>(home.ghosts().leavings_of(hash));
@@ -162,7 +162,6 @@ bool OwnFetches::try_share(client::Read& read) {
   ended_.push_back(fetch.place);
   if (!fetch.try_change_own_to(Hold::kShared)) return false;
   fetch.retain();
-  fetch.inbox = static_cast<std::uint8_t>(Scheduler::pins().thread().thread_number());
   space_.count_references(1);
   space_.heap().engine().background().keep_awake(space_.heap());
   return true;

@@ -106,6 +106,7 @@ class OwnFetches final : private client::DirectSink {
   std::vector<Line> values_;
   std::size_t used_lines_ = 0;
   std::vector<client::Answer> staying_;
+  std::uint32_t thread_number_ = 0;
   std::uint64_t misses_ = 0;
   Admission::Tally passed_;
   /// What `direct_` was last aimed by.

@@ -84,7 +84,7 @@ WritePin CoreSpace::overwrite(std::string_view key, std::optional<std::string_vi
         pin = insert_blind(pins, lookup, value, queue);
         if (pin.table_ == nullptr) {
           std::move(refund).Invoke();
-          heap_.fetcher().await_reader(*this, key, lookup.hash);
+          heap_.misses().await_reader(*this, key, lookup.hash);
           continue;
         }
         std::move(refund).Cancel();

@@ -36,7 +36,7 @@ void CoreSpace::wait_for_group_room() {
 
 void CoreSpace::await_local(std::string_view key, Instant deadline) {
   std::optional<Patience> patience;
-  heap_.fetcher().await(*this, key, hash(key), Access::kNormal, patience, deadline);
+  heap_.misses().await(*this, key, hash(key), Access::kNormal, patience, deadline);
 }
 
 bool CoreSpace::try_begin_changes() { return change_gate_.try_enter(counters(Scheduler::pins())); }

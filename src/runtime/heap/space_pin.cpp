@@ -492,7 +492,7 @@ ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
     check_open();
     pause_point("object.missed");
     try {
-      heap_.fetcher().await(*this, lookup.key, lookup.hash, access, patience);
+      heap_.misses().await(*this, lookup.key, lookup.hash, access, patience);
     } catch (const BudgetExceeded&) {
       if (!pins.try_drop_lent_values()) throw;
       patience.reset();

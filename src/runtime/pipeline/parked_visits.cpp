@@ -67,15 +67,15 @@ void ParkedVisits::start_fetches(const Turn& turn) {
     return;
   for (const Errand* errand : for_fetcher_) watching_.push_back(*errand);
   watches_.resize(watching_.size());
-  space_.heap().fetcher().start_in_turn(space_, wanted_, turn, lane_for(turn),
-                                        std::span(watches_).last(wanted_.size()));
+  space_.heap().misses().start_in_turn(space_, wanted_, turn, lane_for(turn),
+                                       std::span(watches_).last(wanted_.size()));
 }
 
 bool ParkedVisits::exchange(const Turn& turn, std::vector<Errand>& ready) {
   bool replied = own_.exchange(turn);
   own_.take_ended([&](OwnFetches::Place place) { ready.push_back(by_place_[place]); });
   if (!watches_.empty() || is_relieved(turn)) {
-    replied |= space_.heap().fetcher().exchange(turn, lane_for(turn), own_.reader().gather_time());
+    replied |= space_.heap().misses().exchange(turn, lane_for(turn), own_.reader().gather_time());
     collect_watched(ready);
   }
   return replied;
