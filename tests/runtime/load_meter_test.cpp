@@ -24,5 +24,24 @@ TEST(LoadMeter, AnIdleThreadsReadsGatherOnlyWhileAServerIsBusy) {
   EXPECT_FALSE(gathers_after(1s));
 }
 
+TEST(LoadMeter, FewMissesGatherOnlyOnceTheirThreadIsNearlyFull) {
+  LoadMeter meter;
+  Instant now = Clock::now();
+  const auto gathers_with = [&](int busy_percent, std::size_t misses_per_ms) {
+    for (int ms = 0; ms < 100; ++ms) {
+      meter.note_misses(misses_per_ms);
+      for (int percent = 0; percent < 100; ++percent) {
+        meter.note(percent < busy_percent ? LoadMeter::Spent::kBusy : LoadMeter::Spent::kIdle);
+        meter.start_round(now += 10us);
+      }
+    }
+    return meter.pace().gather_time != Duration::zero();
+  };
+  EXPECT_TRUE(gathers_with(55, 120));
+  EXPECT_FALSE(gathers_with(55, 50));
+  EXPECT_TRUE(gathers_with(95, 50));
+  EXPECT_FALSE(gathers_with(10, 120));
+}
+
 }  // namespace
 }  // namespace farheap::runtime

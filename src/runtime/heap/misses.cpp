@@ -59,6 +59,7 @@ bool Misses::start_and_send(CoreSpace& space, std::span<const Wanted> objects, A
                             Instant now, client::Pace pace) {
   PinTable& pins = Scheduler::pins();
   pins.lookahead().clear();
+  if (access != Access::kOnce) Scheduler::of_this_thread().note_misses(objects.size());
   const std::uint32_t thread = pins.thread().thread_number();
   const bool is_for_keepers = pace.takes_turns && access != Access::kOnce;
   if (is_for_keepers) engine_.roster().attend(thread, now);

@@ -2,11 +2,13 @@
 //
 // A packet costs several microseconds on each side, whatever it carries. A thread with time to
 // spare loses nothing by that, but a busy one serves its tasks sooner by sending fewer. So does
-// a busy server.
+// a busy server. But reads that gather go by way of another thread, so a few do better alone.
 #pragma once
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
+#include <cstddef>
 #include <cstdint>
 
 #include "base/clock.hpp"
@@ -23,6 +25,7 @@ class LoadMeter {
   void note_work() {
     if (spent_ == Spent::kIdle) spent_ = Spent::kBusy;
   }
+  void note_misses(std::size_t count) { misses_ += static_cast<double>(count); }
   void note_busy_server(Instant now) { spares_server_until_ = now + kBusyServerMemory; }
   void start_round(Instant now) {
     const Duration step = std::min(now - last_round_, kLongestStep);
@@ -31,13 +34,19 @@ class LoadMeter {
     if ((total_ += step) < kWindow) return;
     const double busy_share =
         static_cast<double>(busy_.count()) / static_cast<double>(total_.count());
-    const double pressure = std::clamp((busy_share - kEasy) / (kFull - kEasy), 0.0, 1.0);
+    const double misses_per_ms =
+        misses_ / std::chrono::duration<double, std::milli>(total_).count();
+    misses_per_ms_ += (misses_per_ms - misses_per_ms_) / 16;
+    const double easy = std::lerp(kEasyWithFewMisses, kEasy,
+                                  share_of_way(misses_per_ms_, kFewMissesPerMs, kManyMissesPerMs));
+    const double pressure = share_of_way(busy_share, easy, kFull);
     // Like the queue that it prevents, gathering grows slowly at first.
     gather_time_ =
         std::chrono::duration_cast<Duration>(client::Pace::kLongestGather * pressure * pressure);
     if (now < spares_server_until_) gather_time_ = std::max(gather_time_, kGatherToSpareAServer);
     busy_ = busy_ * 3 / 4;
     total_ = total_ * 3 / 4;
+    misses_ = misses_ * 3 / 4;
   }
 
   bool is_current(Instant now) const { return now < last_round_ + kLongestStep; }
@@ -55,12 +64,22 @@ class LoadMeter {
   static constexpr Duration kGatherToSpareAServer = std::chrono::microseconds(16);
   static constexpr double kEasy = 0.3;
   static constexpr double kFull = 0.85;
+  /// Sending this few reads one by one takes about half of a thread's time.
+  static constexpr double kFewMissesPerMs = 70;
+  static constexpr double kManyMissesPerMs = 90;
+  static constexpr double kEasyWithFewMisses = 0.75;
+
+  static double share_of_way(double at, double from, double to) {
+    return std::clamp((at - from) / (to - from), 0.0, 1.0);
+  }
 
   Spent spent_ = Spent::kElsewhere;
   Instant last_round_;
   Instant spares_server_until_;
   Duration busy_{};
   Duration total_{};
+  double misses_ = 0;
+  double misses_per_ms_ = 0;
   Duration gather_time_{};
 };
 

@@ -77,6 +77,9 @@ class Scheduler {
   void cut_short(Caller& task);
   /// How many times a task has run.
   std::uint64_t runs() const { return runs_; }
+  void note_misses(std::size_t count) {
+    if (has_tasks()) load_.note_misses(count);
+  }
   client::Pace pace(Instant now) const;
   bool takes_turns() const { return !waiting_.empty() && load_.pace().takes_turns; }
   bool has_tasks() const { return running_ != nullptr || !waiting_.empty(); }
