@@ -805,6 +805,24 @@ TEST_F(DirectReaderTest, ReadsGatherForLongerAsTheirThreadsTurnsLengthenButNotWh
   EXPECT_LT(gather_with_turns_of(3us, true), 10us);
 }
 
+TEST_F(DirectReaderTest, ABusyThreadWithTwoServersSendsHalfAsOftenToEach) {
+  Reader wide(sink());
+  wide.set_routes({.servers = {first.route(), second.route()}, .shards = {{1, {0}}, {1, {1}}}});
+  DirectReader busy(wide, own);
+  const auto time_to_send_to = [&](std::uint64_t shard) {
+    Read& read = make_read();
+    read.hash = shard << 63;
+    busy.enqueue(read);
+    for (const auto requests = wide.stats().requests; wide.stats().requests == requests;)
+      busy.exchange(now += 1us, false);
+    return now - read.started;
+  };
+  time_to_send_to(0);
+  EXPECT_EQ(time_to_send_to(0), 20us);
+  time_to_send_to(1);
+  EXPECT_EQ(time_to_send_to(1), 40us);
+}
+
 TEST_F(DirectReaderTest, OnlyAThreadThatSendsOftenToManyServersNeedsRelief) {
   LoadedServer third(3);
   Reader wide(sink());
@@ -822,8 +840,8 @@ TEST_F(DirectReaderTest, OnlyAThreadThatSendsOftenToManyServersNeedsRelief) {
     }
     return lone.needs_relief(now);
   };
-  EXPECT_TRUE(needs_relief(3, 30us));
-  EXPECT_FALSE(needs_relief(2, 30us));
+  EXPECT_TRUE(needs_relief(3, 40us));
+  EXPECT_FALSE(needs_relief(2, 40us));
   EXPECT_FALSE(needs_relief(3, 1ms));
 }
 

@@ -189,6 +189,16 @@ TEST(Roster, AKeeperHasLessWeightWhileItsTurnsAreLongerThanOthers) {
             std::pair(Shares::kFullWeight, Shares::kFullWeight));
 }
 
+TEST(Shares, TwoKeepersKeepTheirServersUnlessOneIsFarSlower) {
+  const auto falls = [](int delay_us, int keepers) {
+    return Shares::next_weight(Shares::kFullWeight, std::chrono::microseconds(delay_us),
+                               std::chrono::microseconds(20), keepers) < Shares::kFullWeight;
+  };
+  EXPECT_TRUE(falls(24, 7));
+  EXPECT_FALSE(falls(24, 2));
+  EXPECT_TRUE(falls(30, 2));
+}
+
 // By server, the partitions that its shards are in.
 std::vector<std::set<PartitionIndex>> deal_for(std::uint32_t servers, std::size_t partitions) {
   client::ReadRoutes routes;

@@ -57,11 +57,11 @@ Duration DirectReader::gather_time() const {
   return std::clamp(2 * mean_turn_, kShortestGather, kLongestGather);
 }
 
-// With many servers, it sends fewer packets to each.
+// With several servers, it sends half as often to each. Requests would otherwise take all the time
+// that it needs to catch up after a stall.
 Duration DirectReader::present_gather_time() const {
-  if (idle_since_send_ >= kExchangeTime) return kLeastGather;
-  const Duration::rep links = own_server_ != 0 ? 1 : std::ssize(active_);
-  return gather_time() * std::clamp<Duration::rep>(links, 2, 4) / 2;
+  const int stretch = own_server_ == 0 && links_.size() > 1 ? 2 : 1;
+  return idle_since_send_ >= stretch * kExchangeTime ? kLeastGather : stretch * gather_time();
 }
 
 void DirectReader::send_due(DirectLink& link, Instant now, Duration gather_time) {

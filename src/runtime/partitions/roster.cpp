@@ -54,8 +54,9 @@ void Roster::look(std::uint32_t thread_number, Instant now) {
       now, attendance.roster == id_ ? std::min(now, last_look + kLongestWitnessedGap) : now);
   if (const std::uint64_t gone = taken & ~roll.present; gone != 0) taken_ &= ~gone;
   if (++attendance.looks % kLooksPerWeighing == 0 && roll.present != 0) {
+    const int keepers = std::popcount(roll.present);
     attendance.weight = Shares::next_weight(attendance.weight, attendance.delay,
-                                            roll.total_delay / std::popcount(roll.present));
+                                            roll.total_delay / keepers, keepers);
   }
   if (attendance.roster == id_ && attendance.seat == seat && attendance.roll.deals_like(roll))
     return;

@@ -7,11 +7,16 @@
 
 namespace farheap::runtime {
 
-// Keys that move must be loaded into another cache, so small differences are let be.
-Shares::Weight Shares::next_weight(Weight weight, Duration delay, Duration mean_delay) {
+// Keys that move must be loaded into another cache, so small differences are let be. A few
+// keepers have whole servers, and to take some of another's keys costs one a further stream of
+// requests.
+Shares::Weight Shares::next_weight(Weight weight, Duration delay, Duration mean_delay,
+                                   int keepers) {
+  constexpr int kFewKeepers = 3;
   constexpr Duration kTrifle = std::chrono::nanoseconds(500);
   const Duration excess = delay - mean_delay - kTrifle;
-  if (excess > mean_delay / 16 && weight > kLeastWeight) return weight - 1;
+  const Duration tolerance = mean_delay / (keepers <= kFewKeepers ? 3 : 16);
+  if (excess > tolerance && weight > kLeastWeight) return weight - 1;
   return excess < Duration::zero() && weight < kFullWeight ? weight + 1 : weight;
 }
 

@@ -25,7 +25,7 @@ class Shares {
   static constexpr Weight kLeastWeight = 4;
 
   /// One step for a keeper whose turns keep visits waiting for `delay`.
-  static Weight next_weight(Weight weight, Duration delay, Duration mean_delay);
+  static Weight next_weight(Weight weight, Duration delay, Duration mean_delay, int keepers);
 
   /// There must be at least one weight. It is quick if nothing has changed.
   void follow(const ShardDeal& deal, std::span<const Weight> weights);

@@ -15,7 +15,8 @@ namespace {
 void declare_load(Flags& flags, MainJobOptions& options) {
   options.rig.declare(flags);
   flags.add_bytes("--value", options.value_bytes, "The mean size of a value");
-  flags.add("--threads", options.crew.threads, "Query threads; 0 is one for each free core");
+  flags.add("--threads", options.crew.threads,
+            "Query threads; 0 is one for each free core, or two with --cores 2");
   flags.add("--skip-check", options.skip_check, "Leave out the last pass over every key");
 }
 
@@ -57,7 +58,15 @@ class MainJob : public Scenario {
     options_.runs = parse_runs(rate_.empty() ? "search" : rate_, Companion::named(companion_));
     const bool is_full_size = full_size();
     if (const auto values = options_.runs.front().companion.values) load(*values);
+    if (options_.crew.threads == 0 && store_ == "farheap" && has_two_cores_to_itself()) {
+      options_.crew.threads = 2;  // The background thread would leave half of its core unused.
+    }
     return Report().set("store", store_).merge(run_on_store()).set("full_size", is_full_size);
+  }
+
+  bool has_two_cores_to_itself() const {
+    const CpuPlan plan = options_.rig.cpus();
+    return options_.rig.cores == 2 && plan.process.size() == 2 && plan.process != plan.servers;
   }
 
   // Smaller values keep the usual number of keys, and larger ones the usual bytes.
