@@ -243,6 +243,7 @@ Job::Progress CoreHeap::step(Instant now) {
     credit_.look_at_deposits();
     waiting = journal_credit_.give_back_if_due(now) || waiting;
   }
+  if (fetcher_.reader().relieve(now)) progress = Progress::kWorked;
   if (now >= next_read_poll_) {
     if (fetcher_.poll_neglected(now, now - kReadPollPeriod / 2)) progress = Progress::kWorked;
     next_read_poll_ = now + kReadPollPeriod;

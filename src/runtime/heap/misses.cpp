@@ -37,7 +37,8 @@ Misses::Misses(CoreHeap& heap, Engine& engine, Fetcher& fetcher)
 // A heap that seldom misses has nothing to gather.
 client::Pace Misses::pace_at(Instant now) const {
   client::Pace pace = Scheduler::of_this_thread().pace(now);
-  pace.takes_turns = false;
+  pace.takes_turns =
+      pace.takes_turns && !reader_.seldom_misses() && !engine_.background().is_this_thread();
   return pace;
 }
 

@@ -19,14 +19,10 @@ constexpr Duration kLongestRestFromUpkeep = std::chrono::microseconds(100);
 constinit thread_local Instant upkeep_rests_until{};
 
 bool keep_partitions(CoreHeap& heap, const Turn& turn) {
-  static constinit thread_local unsigned next = 0;
-  for (int tries = 0; tries < 3; ++tries) {
-    const unsigned kind = next++ % 3;
-    if (kind == 0 && heap.engine().make_room(turn)) return true;
-    if (kind == 1 && heap.barrier().pass().take_turn(turn)) return true;
-    if (kind == 2 && heap.engine().run_streams(turn)) return true;
-  }
-  return false;
+  const bool evicted = heap.engine().make_room(turn);
+  const bool saved = heap.barrier().pass().take_turn(turn);
+  const bool sent = heap.engine().run_streams(turn);
+  return evicted || saved || sent;
 }
 
 }  // namespace

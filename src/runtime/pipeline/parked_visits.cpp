@@ -43,7 +43,7 @@ void ParkedVisits::start_fetches(const Turn& turn) {
   if (Roster::last_view().shares != 1) {
     relieved_until_ = {};
   } else if (own_.reader().needs_relief(turn.now)) {
-    relieved_until_ = turn.now - kReliefTime;
+    relieved_until_ = turn.now + kReliefTime;
   }
   own_.begin_starts();
   for (const Errand& errand : unstarted_) {
