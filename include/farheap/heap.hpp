@@ -69,6 +69,10 @@ struct HeapOptions {
   /// For `open_published`: the key under which temporaries are kept, such as a sort's result. Empty
   /// means `key_file`, so a reader with a read-only key has no temporaries without it.
   std::string scratch_key_file;
+  /// How many servers the heap's reads go to, for as long as they have room for it. One keeps every
+  /// chain of pointers on one server, which must then answer all misses. The heap remembers it.
+  /// Zero keeps what it has, which at first is the pool's `read_width`.
+  std::uint32_t read_width = 0;
 };
 
 struct PublishOptions {
@@ -160,8 +164,15 @@ class Heap {
   /// The same for a root of any type, but what it owns stays allocated.
   void abandon_root(std::string_view name);
 
+  /// If it throws, a value that it was given keeps what it owns.
   template <Storable T, class... Arguments>
   Ptr<T> make(Arguments&&... arguments) {
+    return make_near<T>({}, std::forward<Arguments>(arguments)...);
+  }
+  /// The same, on the servers of `other` if those have not had their share, so that one round trip
+  /// can fetch both. Only speed depends on it. `make` does this for what the value points to.
+  template <Storable T, class... Arguments>
+  Ptr<T> make_near(ObjectId other, Arguments&&... arguments) {
     detail::WorkingCopy<T> copy;
     ObjectId id;
     detail::store_built<T>(
@@ -170,18 +181,17 @@ class Heap {
         },
         [&](T&& value) {  // NOLINT(*-not-moved)
           detail::add_value<T>(opened(), *detail::Expiring(value),
-                               [&](std::string_view bytes) { id = make_bytes(bytes); });
+                               [&](std::string_view bytes) { id = make_bytes(bytes, other); });
         });
     detail::MeteredAccess::note_made<T>(id);
     return Ptr<T>(id);
   }
-  /// If it throws, the value keeps what it owns.
   template <Storable T, class Given>
     requires detail::OneOwningRvalue<T, Given>
-  Ptr<T> make(Given&& value) {  // NOLINT(*-missing-std-forward)
+  Ptr<T> make_near(ObjectId other, Given&& value) {  // NOLINT(*-missing-std-forward)
     ObjectId id;
     detail::add_value<T>(opened(), *detail::Expiring(value),
-                         [&](std::string_view bytes) { id = make_bytes(bytes); });
+                         [&](std::string_view bytes) { id = make_bytes(bytes, other); });
     detail::MeteredAccess::note_made<T>(id);
     return Ptr<T>(id);
   }
@@ -258,7 +268,7 @@ class Heap {
   /// Leaves this handle empty.
   std::shared_ptr<runtime::OpenHeap> take() noexcept;
   std::uint64_t collect_and_close(Keep keep);
-  ObjectId make_bytes(std::string_view bytes);
+  ObjectId make_bytes(std::string_view bytes, ObjectId near);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
 
   template <class Root>

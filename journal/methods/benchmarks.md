@@ -194,7 +194,9 @@ The main job's cap, data, servers, budget and flushes, on records that are each 
 with plain dereferences and no hints. `--writes` (0.1) of the accesses rewrite their node. Each node is checked against the count of its writes, under its guard, and every record once more at the end.
 That takes 16 bytes for each record, which are added to the cap.
 
-`--rate` (3e6) takes a list, and `max`. With `--apart`, a record's nodes are made in four separate passes, so each is a miss of its own.
+`--rate` (3e6) takes a list, and `max`. With `--apart`, a record's nodes are made in four separate passes, so they are no neighbours.
+
+`farheap-bench shapes --shape NAME` reads other linked shapes flat out, and checks every node. [Servers follow pointers](../servers-follow-pointers.md#other-shapes) describes them.
 
 ## demo
 

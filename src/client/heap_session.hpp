@@ -61,6 +61,7 @@ struct SessionOptions {
   std::optional<Duration> replace_silent_owner_after;
   /// The caller is a keeper (see protocol/owner_label.hpp), and heeds requests for a handover.
   bool is_keeper = false;
+  std::uint32_t read_width = 0;
   Duration timeout = std::chrono::seconds(30);
   /// Opens the current version that is published under the name, to read it. That fails with
   /// `HeapInUse` if it is this heap.

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/release.hpp"
 #include "protocol/object.hpp"
 #include "transport/channel.hpp"
 #include "transport/endpoint.hpp"
@@ -19,6 +20,7 @@ struct ReadChannel {
   /// A channel appears in successive routes for as long as its connection lasts, and never again
   /// once it has been left out. Keep one DatagramClient for each `keys.id`, or nonces would repeat.
   transport::ChannelKeys keys;
+  Release release = kThisRelease;  // The server's.
 };
 
 struct ReadServer {

@@ -169,7 +169,8 @@ void SessionDriver::publish(const RouteTable& table) {
     if (link.channels.empty()) {
       for (const protocol::ChannelOffer& offer : server.channels) {
         link.channels.push_back({link.connection->peer().with_port(offer.port),
-                                 transport::ChannelKeys::derive(*link.connection, offer.id)});
+                                 transport::ChannelKeys::derive(*link.connection, offer.id),
+                                 link.connection->peer_release()});
       }
     }
     routes.servers.push_back({server.id, link.channels});

@@ -58,10 +58,11 @@ struct OpenHeap {
   std::string site;        // Where the process runs, as in client/site.hpp.
   bool is_keeper = false;  // See owner_label.hpp.
   Release release = kThisRelease;
+  std::uint32_t read_width = 0;  // Zero keeps the heap's.
   FARHEAP_MESSAGE(23, field<1>(request), field<2>(name), field<3>(create), field<4>(take_over),
                   field<5>(token), field<6>(label), field<7>(ended_owner),
                   field<8>(replace_after_ms), field<9>(site), field<10>(is_keeper),
-                  field<11>(release))
+                  field<11>(release), field<12>(read_width))
 };
 
 /// Opens nothing, but asks the owner to hand the heap over. Repeat it for as long as that is

@@ -6,9 +6,11 @@
 //                      | if too large: u32 length
 //
 // Items answer the request's keys in order, and a server only echoes the ID. Nothing here
-// allocates, and parsers borrow their input.
+// allocates, and parsers borrow their input. Either message may end with the extension that
+// following.hpp gives.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -80,6 +82,13 @@ class ReadRequestBuilder {
 
   std::size_t count() const { return count_; }
 
+  /// Room for so many bytes after the last key, or null.
+  char* extend(std::size_t bytes) {
+    if (bytes > buffer_.size() - size_) return nullptr;
+    size_ += bytes;
+    return buffer_.data() + size_ - bytes;
+  }
+
   /// A hash of the keys so far. With it in the ID, a reply cannot pass for that of other keys.
   std::uint64_t digest(std::uint64_t seed) const {
     return key_hash(seed,
@@ -113,6 +122,8 @@ class ReadRequestParser {
     return reader_.get(item.container) && reader_.get(length) && length <= kMaxKeyBytes &&
            reader_.get_bytes(length, item.key);
   }
+  /// Call it after the last key.
+  std::string_view extension() const { return reader_.rest(); }
 
  private:
   WireReader reader_;
@@ -156,16 +167,28 @@ class ReadReplyBuilder {
     }
   }
 
+  /// These two are for after the last item. The second gives room for so many bytes, or null.
+  std::size_t room() const {
+    return buffer_.size() - std::min(size_ + 1 + extension_bytes_, buffer_.size());
+  }
+  char* extend(std::size_t bytes) {
+    if (to_come_ != 0 || bytes > room()) return nullptr;
+    extension_bytes_ += bytes;
+    return buffer_.data() + size_ + 1 + extension_bytes_ - bytes;
+  }
+
   std::string_view finish(std::uint64_t id, LoadSignal signal) {
     store(store(store(store(buffer_.data(), id), count_), signal.window), signal.load);
-    if (signal.busy_percent == 0 || size_ == buffer_.size()) return {buffer_.data(), size_};
+    if ((signal.busy_percent == 0 && extension_bytes_ == 0) || size_ == buffer_.size())
+      return {buffer_.data(), size_};
     store(buffer_.data() + size_, signal.busy_percent);
-    return {buffer_.data(), size_ + 1};
+    return {buffer_.data(), size_ + 1 + extension_bytes_};
   }
 
  private:
   std::span<char> buffer_;
   std::size_t size_ = kReadReplyHeaderBytes;
+  std::size_t extension_bytes_ = 0;
   std::uint16_t count_;
   std::size_t to_come_;
 };
@@ -182,7 +205,10 @@ class ReadReplyParser {
   std::size_t count() const { return count_; }
   /// Without `busy_percent`, which follows the items.
   LoadSignal signal() const { return signal_; }
-  /// Call it after the last item.
+  /// Call these two after the last item.
+  std::string_view extension() const {
+    return reader_.rest().substr(reader_.rest().empty() ? 0 : 1);
+  }
   std::uint8_t busy_percent() const {
     return reader_.rest().empty() ? 0 : load<std::uint8_t>(reader_.rest().data());
   }

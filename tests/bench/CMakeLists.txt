@@ -96,6 +96,9 @@ farheap_bench_test(Fleet fleet --servers 6 --capacity 4MiB --clients 3 --heaps 8
 farheap_bench_test(BigHeap big-heap --objects 300000 --cap 48MiB --length 400ms --rate 2e4 --cores 2
                    --servers 4)
 farheap_bench_test(Growth growth --budget 256MiB --objects 300000 --threads 2 --close)
+foreach(shape list tree record unfollowed scan)
+  farheap_bench_test(Shapes_${shape} shapes --shape ${shape} ${small} --servers 3 --seconds 0.2)
+endforeach()
 farheap_bench_test(Outgrow outgrow --servers 10 --capacity 8MiB --budget 8MiB
                    --coordinator-flags "--read-width=2 --scatter-width=2")
 farheap_bench_test(CrowdedFleet fleet --servers 12 --capacity 4MiB --clients 2 --heaps 6

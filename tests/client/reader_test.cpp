@@ -36,12 +36,15 @@ struct LoadedServer {
   void serve() {
     for (const transport::DatagramRequest& request : socket.receive()) {
       if (request.message.size() > longest_request) continue;
-      const protocol::ReadRequestParser parser(request.message);
+      protocol::ReadRequestParser parser(request.message);
       std::array<char, 256> buffer;
       protocol::ReadReplyBuilder reply(buffer, parser.count());
       for (std::size_t i = 0; i < parser.count(); ++i) {
+        protocol::ReadKey key;
+        EXPECT_TRUE(parser.next(key));
         reply.add_status(protocol::ReadStatus::kAbsent);
       }
+      plans += !parser.extension().empty();
       last_id = parser.id();
       client_ports.insert(request.path.client.port());
       socket.reply(request.path,
@@ -58,6 +61,7 @@ struct LoadedServer {
   std::uint8_t busy_percent = 0;
   std::size_t longest_request = SIZE_MAX;
   std::size_t reads = 0;
+  std::size_t plans = 0;
   std::uint64_t last_id = 0;
   std::set<std::uint16_t> client_ports;
   std::optional<std::uint64_t> id_to_echo;
@@ -81,6 +85,7 @@ class ReaderTest : public testing::Test, private ReadSink {
     read.key = key;
     read.lane = lane;
     read.bulk = scans;
+    read.follows_pointers = follows_pointers;
     read.retain();
     return read;
   }
@@ -137,6 +142,7 @@ class ReaderTest : public testing::Test, private ReadSink {
   int reads_at_once = 1;
   LaneIndex lane = kCommonLane;
   bool scans = false;
+  bool follows_pointers = false;
   std::string key;
   bool may_use_streams = false;
   std::size_t stream_reads = 0;
@@ -187,6 +193,49 @@ TEST_F(ReaderWithAShortTimeout, RepeatsALostReadInTimeThoughOneTripWasVeryLong) 
   const Read& lost = start_read();
   pass(kTimeout / 2);
   EXPECT_TRUE(lost.is_claimed());
+}
+
+TEST_F(ReaderTest, AsksOnlyServersThatKnowHowToFollowPointers) {
+  ReadServer old = second.route();
+  old.channels.front().release = kRelease06;
+  Reader mixed(sink());
+  mixed.set_routes({.servers = {first.route(), old}, .shards = {{1, {0}}, {1, {1}}}});
+  follows_pointers = true;
+  for (const LaneIndex each : {kCommonLane, private_lane_of(0)}) {
+    for (const std::uint64_t hash : {std::uint64_t{0}, UINT64_MAX}) {
+      lane = each;
+      now += 1ms;
+      Read& read = make_read();
+      read.hash = hash;
+      mixed.enqueue(read);
+      for (mixed.send_ready(now, {}, lane); !read.is_claimed(); mixed.poll(now + kTrip)) {
+        first.serve();
+        second.serve();
+      }
+    }
+  }
+  EXPECT_EQ(first.plans, 2U);
+  EXPECT_EQ(second.reads, 2U);
+  EXPECT_EQ(second.plans, 0U);
+}
+
+TEST_F(ReaderTest, FollowsPointersAtTheOneServerThatHasEveryPreferredCopy) {
+  lane = private_lane_of(0);
+  EXPECT_EQ(share_of_second(10), 1);
+  follows_pointers = true;
+  EXPECT_EQ(share_of_second(10), 0);
+}
+
+TEST_F(ReaderTest, VouchesForAServerOnlyWhileItsRoutesLast) {
+  const ReadRoutes both{.servers = {first.route(), second.route()}, .shards = {{2, {0, 1}}}};
+  const Instant before = Clock::now() + 1ns;
+  EXPECT_TRUE(reader.has_named_since(second.keys.id, 0, before));
+  while (Clock::now() <= before) continue;
+  reader.set_routes({.servers = both.servers, .shards = {{1, {0}}}});
+  EXPECT_FALSE(reader.has_named_since(second.keys.id, 0, Clock::now() + 1ns));
+  reader.set_routes(both);
+  EXPECT_FALSE(reader.has_named_since(second.keys.id, 0, before));
+  EXPECT_TRUE(reader.has_named_since(second.keys.id, 0, Clock::now() + 1ns));
 }
 
 TEST_F(ReaderTest, AllReadsLeaveAServerWithAQueueAndComeBackWhenItHasNone) {

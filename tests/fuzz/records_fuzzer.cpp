@@ -3,6 +3,7 @@
 
 #include "fuzzer.hpp"
 #include "protocol/datagram_read.hpp"
+#include "protocol/following.hpp"
 #include "protocol/write_record.hpp"
 
 namespace farheap {
@@ -29,6 +30,14 @@ void check_read_request(std::string_view input) {
     FARHEAP_CHECK(fitted);
   }
   FARHEAP_CHECK(input.starts_with(builder.finish(parser.id())));
+  protocol::FollowPlan plan;
+  if (!plan.parse(parser.extension(), parser.count())) return;
+  plan.add_to(builder);
+  // Only the spare bits of its last byte may differ.
+  const std::string_view again = builder.finish(parser.id());
+  FARHEAP_CHECK(again.size() <= input.size() &&
+                input.starts_with(again.substr(0, again.size() - 1)));
+  FARHEAP_CHECK(protocol::ValuePointers(input, plan.heaps).count <= protocol::kMaxPointersInValue);
 }
 
 void check_read_reply(std::string_view input) {
@@ -36,6 +45,7 @@ void check_read_reply(std::string_view input) {
   if (!parser.valid() || parser.count() > input.size()) return;
   std::vector<char> buffer(protocol::kMaxReadReplyBytes);
   protocol::ReadReplyBuilder builder(buffer, parser.count());
+  protocol::FollowedObjectParser followed(parser);
   for (std::size_t i = 0; i < parser.count(); ++i) {
     protocol::ReadItem item;
     if (!parser.next(item)) return;
@@ -48,6 +58,11 @@ void check_read_reply(std::string_view input) {
     }
   }
   FARHEAP_CHECK(input.starts_with(builder.finish(parser.id(), parser.signal())));
+  for (protocol::FollowedObject object; followed.next(object);)
+    FARHEAP_CHECK(object.from < parser.count() && object.add_to(builder));
+  protocol::LoadSignal signal = parser.signal();
+  signal.busy_percent = parser.busy_percent();
+  FARHEAP_CHECK(input.starts_with(builder.finish(parser.id(), signal)));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 // well-formed.
 #include "arbitrary.hpp"
 #include "base/units.hpp"
+#include "farheap/object_id.hpp"
 #include "protocol/checksum.hpp"
 #include "protocol/write_record.hpp"
 #include "server/replica/datagram_reads.hpp"
@@ -38,12 +39,30 @@ protocol::RecordUpdate first_record() {
            .servers = {{1, "one"}, {2, "two"}}}};
 }
 
+// There are few, so that pointers mostly lead to objects, and often in a circle.
+ObjectId linked_object(Arbitrary& arbitrary) { return {kHeap, 1 + arbitrary.below(48)}; }
+
+std::string pointers_to_linked_objects(Arbitrary& arbitrary) {
+  std::string value;
+  for (std::size_t count = arbitrary.below(18); count > 0; --count) {
+    const ObjectId id = linked_object(arbitrary);
+    value.append(ObjectId{0, id.heap}.key()).append(id.key()).append(arbitrary.below(400), 'x');
+  }
+  return value;
+}
+
 /// Mostly sound records, since arbitrary bytes would never be stored.
 std::string_view make_records(Arbitrary& arbitrary) {
   std::string records;
   for (std::size_t count = arbitrary.below(8); count > 0; --count) {
-    const auto object = arbitrary.make<protocol::StoredObject>();
+    auto object = arbitrary.make<protocol::StoredObject>();
     std::string value(object.erased ? "" : object.value);
+    const ObjectId linked = linked_object(arbitrary);
+    if (arbitrary.below(3) == 2) {
+      object.container = 1;
+      object.key = linked.key();
+      if (!object.erased) value = pointers_to_linked_objects(arbitrary);
+    }
     if (!object.erased && arbitrary.below(8) == 7) value.resize(arbitrary.below(300 * kKiB));
     const protocol::WriteRecord record{
         object.container,
@@ -69,16 +88,45 @@ protocol::DataRequest make_request(Arbitrary& arbitrary) {
   return request;
 }
 
+protocol::FollowPlan make_plan(Arbitrary& arbitrary) {
+  protocol::FollowPlan plan{.heaps = {{kHeap}, 1}};
+  plan.keys.set();
+  // Values of some size, with each number of pointers.
+  const std::uint64_t size = 5 + arbitrary.below(9);
+  for (; plan.rule_count < plan.rules.size(); ++plan.rule_count) {
+    const std::uint64_t chances = ~arbitrary.make<std::uint64_t>() << 8;
+    plan.rules[plan.rule_count] = protocol::FollowRule(chances + (size << 4) + plan.rule_count);
+  }
+  return plan;
+}
+
 void read_by_datagram(server::Holdings& holdings, Arbitrary& arbitrary) {
   std::array<char, protocol::kMaxReadRequestBytes> buffer{};
   protocol::ReadRequestBuilder request(buffer);
   for (const auto& read : arbitrary.make<std::vector<protocol::Read>>())
     (void)request.add(read.container, read.key);
+  for (std::size_t count = arbitrary.below(80); count > 0; --count)
+    (void)request.add(1, linked_object(arbitrary).key());
+  if (arbitrary.below(4) == 3) {
+    const auto junk = arbitrary.make<std::string>();
+    if (char* at = request.extend(junk.size())) protocol::store_bytes(at, junk);
+  } else {
+    make_plan(arbitrary).add_to(request);
+  }
   const server::Owner owner{holdings.find(kHeap), 1};
   server::DatagramReads reads(holdings.counts(0));
   const auto number = reads.add(owner, request.finish(1));
-  if (number)
-    FARHEAP_CHECK(protocol::ReadReplyParser(reads.answer(*number, {})).count() == request.count());
+  if (!number) return;
+  const std::string_view bytes = reads.answer(*number, {});
+  protocol::ReadReplyParser reply(bytes);
+  FARHEAP_CHECK(bytes.size() <= protocol::kMaxReadReplyBytes && reply.count() == request.count());
+  protocol::FollowedObjectParser followed(reply);
+  std::size_t followed_bytes = 0;
+  for (protocol::FollowedObject object; followed.next(object);)
+    followed_bytes += protocol::FollowedObject::kHeaderBytes + object.value.size();
+  protocol::ReadItem item;
+  for (std::size_t i = 0; i < reply.count(); ++i) FARHEAP_CHECK(reply.next(item));
+  FARHEAP_CHECK(followed_bytes == reply.extension().size());
 }
 
 }  // namespace

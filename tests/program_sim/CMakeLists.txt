@@ -48,6 +48,7 @@ add_test(NAME ProgramSimulator.Closes COMMAND farheap-program-sim --closes --see
 add_test(NAME ProgramSimulator.Exits COMMAND farheap-program-sim --exits --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.KeyOrder
          COMMAND farheap-program-sim --mix key-order --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.Chains COMMAND farheap-program-sim --mix chains --seeds ${seeds})
 add_test(NAME ProgramSimulator.DroppedCalls
          COMMAND farheap-program-sim --mix dropped-calls --handovers --closes --exits --seeds
                  ${disk_seeds})

@@ -26,7 +26,7 @@ std::string_view name_of(Container container) {
   static constexpr std::array kNames{
       "map",    "pointers", "owners",  "vector", "cache",  "queues", "lists",  "frames",
       "fields", "piles",    "orders",  "sizes",  "swings", "locals", "guards", "expiries",
-      "young",  "bulk",     "appends", "groups", "tree",   "clears", "visits"};
+      "young",  "bulk",     "appends", "groups", "tree",   "clears", "visits", "linked"};
   return kNames.at(static_cast<std::size_t>(container));
 }
 

@@ -59,6 +59,7 @@ enum class Container : std::uint8_t {
   kTree,
   kClears,
   kVisits,
+  kLinked,
 };
 
 struct Key {

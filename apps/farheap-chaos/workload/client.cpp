@@ -58,7 +58,8 @@ constexpr std::array kSubjectKinds{SubjectKind{Container::kMap, open_map, 16},
                                    SubjectKind{Container::kGroups, open_groups, 6, true},
                                    SubjectKind{Container::kTree, open_tree, 6, true},
                                    SubjectKind{Container::kClears, open_clears, 4, true},
-                                   SubjectKind{Container::kVisits, open_visits, 4}};
+                                   SubjectKind{Container::kVisits, open_visits, 4},
+                                   SubjectKind{Container::kLinked, open_linked, 4}};
 
 class Client {
  public:

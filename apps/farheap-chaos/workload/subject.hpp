@@ -102,6 +102,7 @@ std::unique_ptr<Subject> open_appends(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_groups(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_tree(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_visits(Heap& heap, Recorder& recorder);
+std::unique_ptr<Subject> open_linked(Heap& heap, Recorder& recorder);
 std::unique_ptr<Subject> open_bulk(Heap& heap, Recorder& recorder, const BulkOptions& options);
 
 }  // namespace farheap::chaos

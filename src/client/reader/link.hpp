@@ -185,6 +185,9 @@ class Link {
   void on_reply(std::string_view reply, Instant now);
   std::span<Read*> settle_request(const protocol::ReadReplyParser& reply, std::size_t bytes,
                                   Instant now, std::span<Read*> room);
+  void ask_to_follow(protocol::ReadRequestBuilder& request, std::span<Read* const> reads);
+  void take_followed(const protocol::ReadReplyParser& reply, std::span<Read* const> reads,
+                     Instant now);
   void note_forgotten_reply(Instant now);
   void run_timers(Instant now);
   void on_deadline(Request& request, Instant now, Reads& to_reroute);
@@ -211,6 +214,7 @@ class Link {
   std::atomic<Instant> queue_heard_at_{};
   std::atomic<std::uint8_t> busy_percent_{0};
   LaneIndex lane_ = kCommonLane;
+  bool server_follows_pointers_ = false;
   const protocol::ServerId server_;
   LinkOwner& owner_;
   ReadSink& sink_;

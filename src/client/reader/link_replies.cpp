@@ -25,6 +25,7 @@ void Link::on_reply(std::string_view reply, Instant now) {
   const std::span reads = settle_request(parser, reply.size(), now, room);
   if (reads.empty()) return;
   for (const Read* read : reads) sink_.expect(*read);
+  take_followed(parser, reads, now);
   take_answers(parser, reads, now);
 }
 

@@ -70,6 +70,7 @@ void Link::start_trial(const Request& request, Instant now) {
   RequestBuffer buffer;
   protocol::ReadRequestBuilder again(buffer);
   for (const Read* read : request.reads) FARHEAP_CHECK(again.add(read->container, read->key));
+  ask_to_follow(again, request.reads);  // It may be a large reply that gets lost.
   trial_.start(again.finish(PathTrial::kRequestId), request.id, now);
   forgotten_sent_at_ = request.sent;
   if (!is_suspect()) report_at_ = now + kSilenceToReport;

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/clock.hpp"
+#include "protocol/following.hpp"
 #include "protocol/object.hpp"
 
 namespace farheap::client {
@@ -55,6 +56,8 @@ struct Read {
   std::uint8_t inbox = 0;
   /// Whoever waits for the read polls this lane.
   std::atomic<LaneIndex> lane{kCommonLane};
+  /// The server is to send the objects that the value's pointers lead to, by the sink's plan.
+  bool follows_pointers = false;
   protocol::ContainerId container = 0;
   std::uint64_t hash = 0;
   Instant started;
@@ -64,6 +67,14 @@ struct Read {
 struct Answer {
   Read* read;
   bool exists;
+  std::string_view value;
+};
+
+/// An object that a server has reached from a read's value. Nothing about it has been checked.
+struct Followed {
+  Read* from;
+  std::uint64_t number;
+  std::uint32_t checksum;
   std::string_view value;
 };
 
@@ -83,6 +94,10 @@ class ReadSink {
   virtual void needs_stream(Read& read, std::size_t value_bytes) = 0;
   virtual void corrupt(protocol::ServerId server, const Read& read) = 0;
   virtual void silent(protocol::ServerId server, PathFault fault) = 0;
+  /// These two are only for reads that follow pointers. Such a read may have been answered already.
+  virtual protocol::FollowPlan follow_plan() const { return {}; }
+  virtual void followed(std::span<const Followed> /*objects*/, protocol::ServerId /*server*/,
+                        Instant /*now*/) {}
 };
 
 }  // namespace farheap::client

@@ -60,6 +60,7 @@ void Reader::set_routes(const ReadRoutes& routes) {
   {
     const std::lock_guard lock(mutex_);
     if (shards_.empty()) shards_ = std::vector<std::atomic<Pair*>>(routes.shards.size());
+    routed_at_ = Instant::max();
     std::vector<Copy*> current;
     for (const ReadServer& server : routes.servers) {
       const auto known = std::ranges::find_if(copies_, [&](const auto& copy) {
@@ -82,6 +83,10 @@ void Reader::set_routes(const ReadRoutes& routes) {
         pair.steering[kCommonLane].set_share(1 - before->steering[kCommonLane].share());
       }
     }
+    routed_at_ = Clock::now();
+    is_narrow_ = std::ranges::all_of(routes.shards, [&](const ShardRoute& route) {
+      return route.servers[0] == routes.shards.front().servers[0];
+    });
     for (const auto& copy : copies_) {
       if (copy->dropped || std::ranges::find(current, copy.get()) != current.end()) continue;
       copy->dropped = true;
@@ -112,6 +117,13 @@ void Reader::set_routes(const ReadRoutes& routes) {
   }
   if (dropped.empty()) return;
   for (Lane& lane : lanes_) lane.send_now(Clock::now());
+}
+
+bool Reader::has_named_since(protocol::ServerId server, std::uint64_t hash, Instant since) const {
+  const auto is_server = [&](const Copy* copy) {
+    return copy != nullptr && copy->server.id == server;
+  };
+  return std::ranges::any_of(pair_of(hash).copies, is_server) && routed_at_.load() < since;
 }
 
 void Reader::expect(std::uint64_t hash, std::uint32_t thread_number, LaneIndex lane) const {
@@ -308,7 +320,9 @@ Link* Reader::open_link(Copy& copy, std::size_t channel) {
 Link* Reader::choose_private(const Read& read) {
   const LaneIndex lane = read.lane.load(std::memory_order_relaxed);
   if (lane == kCommonLane || is_kept(lane)) return nullptr;
-  Copy* copy = in_order(pair_of(read.hash), lane, read.started).front();
+  const bool keeps_to_first = read.follows_pointers && is_narrow_.load(std::memory_order_relaxed);
+  Copy* copy =
+      in_order(pair_of(read.hash), keeps_to_first ? kCommonLane : lane, read.started).front();
   Link* link = nullptr;
   if (copy != nullptr && read.retries.load(std::memory_order_relaxed) == 0) {
     const Link* common = copy->first_link(kCommonLane);

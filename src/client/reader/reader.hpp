@@ -76,6 +76,8 @@ class Reader final : private LinkOwner {
     const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(shards_.size()));
     return *shards_[shard].load(std::memory_order_acquire);
   }
+  /// Whether the routes have let reads of this hash go to the server, without a break since then.
+  bool has_named_since(protocol::ServerId server, std::uint64_t hash, Instant since) const;
   void reroute(Read& read, const Link* avoid) override;
 
   Duration round_trip() const override;
@@ -102,6 +104,10 @@ class Reader final : private LinkOwner {
   const Duration longest_wait_;
   const std::uint64_t steering_salt_;
   std::vector<std::atomic<Pair*>> shards_;
+  /// When they last changed, or `Instant::max()` while they do.
+  std::atomic<Instant> routed_at_{Instant::max()};
+  /// One server has every preferred copy, so it alone can follow any pointer.
+  std::atomic<bool> is_narrow_{false};
   std::atomic<bool> may_open_private_links_{true};
   std::atomic<bool> seldom_misses_{false};
   std::array<Lane, kFirstKeptLane> lanes_;

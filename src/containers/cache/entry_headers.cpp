@@ -63,7 +63,7 @@ void HeldEntry::reset() noexcept {
 struct EntryHeaders::Question {
   std::string key;
   std::uint64_t hash = 0;
-  runtime::Departures::Moment asked_at = 0;
+  Instant asked_at;
   std::atomic<bool> has_ended{false};
   std::optional<EntryOutline> answer;
 };
@@ -125,7 +125,7 @@ std::shared_ptr<EntryHeaders::Question> EntryHeaders::ask(std::string_view key) 
   std::shared_ptr<Question> question = asked_.emplace_back(std::make_shared<Question>());
   question->key = key;
   question->hash = space_.hash(key);
-  question->asked_at = departures_->now();
+  question->asked_at = Clock::now();
   by_key_.emplace(question->key, question);
   lock.unlock();
 

@@ -499,7 +499,9 @@ ObjectSpace Heap::objects() const {
   return opened().handle(owned().catalog().objects());
 }
 
-ObjectId Heap::make_bytes(std::string_view bytes) { return owned().catalog().make_object(bytes); }
+ObjectId Heap::make_bytes(std::string_view bytes, ObjectId near) {
+  return owned().catalog().make_object(bytes, near);
+}
 
 ObjectId make_object(const ObjectSpace& space, std::string_view bytes) {
   return unwrap(space).heap().catalog().make_object(bytes);

@@ -202,13 +202,15 @@ void Catalog::reserve_ids(std::uint64_t spent_end) {
   ids_end_ = end;
 }
 
-ObjectId Catalog::new_object_id(std::size_t value_bytes) {
+ObjectId Catalog::new_object_id(std::string_view bytes, ObjectId near) {
   objects_.check_open();
   static_cast<void>(pointer_ids());  // The list must come to hold the object's heap ID.
   const std::uint32_t thread = Caller::current().thread_number();
   const auto take_run = [this] { return new_ids(IdRuns::kRunIds); };
+  const ObjectIds::Object object{bytes.size(), pointer_ids_.contains(near.heap) ? near.number : 0,
+                                 protocol::ValuePointers(bytes, pointer_heaps())};
   const auto next = [&] {
-    const auto [id, following] = object_ids_.next(thread, objects_.seed(), value_bytes, take_run);
+    const auto [id, following] = object_ids_.next(thread, object, take_run);
     objects_.expect_create(ObjectId{0, following}.key());
     return id;
   };
@@ -219,12 +221,20 @@ ObjectId Catalog::new_object_id(std::size_t value_bytes) {
   }
 }
 
+protocol::PointerHeaps Catalog::pointer_heaps() const {
+  protocol::PointerHeaps heaps;
+  const std::span entries = pointer_ids_.entries();
+  for (const PointerIds::Entry& entry : entries.last(std::min(entries.size(), heaps.ids.size())))
+    heaps.ids[heaps.count++] = entry.heap;
+  return heaps;
+}
+
 std::uint64_t Catalog::seed_at_making(std::uint64_t id) const {
   return protocol::container_seed(pointer_ids_.name(id).heap, kObjectsContainer);
 }
 
-ObjectId Catalog::make_object(std::string_view bytes) {
-  const ObjectId id = new_object_id(bytes.size());
+ObjectId Catalog::make_object(std::string_view bytes, ObjectId near) {
+  const ObjectId id = new_object_id(bytes, near);
   objects_.wait_for_outbox();
   WritePin pin = objects_.create(id.key(), bytes);
   objects_.save_first(pin);

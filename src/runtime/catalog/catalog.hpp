@@ -140,8 +140,9 @@ class Catalog final : public CatalogHooks {
 
   /// Whether the next ID needs no round trip.
   bool has_ids() const { return next_id_ < ids_end_; }
-  ObjectId new_object_id(std::size_t value_bytes);
-  ObjectId make_object(std::string_view bytes);
+  /// It is placed near `near`, or else near what the value points to, if it can be.
+  ObjectId new_object_id(std::string_view bytes, ObjectId near = {});
+  ObjectId make_object(std::string_view bytes, ObjectId near = {});
 
   ObjectSpace root_space(std::string_view name, std::string_view tag);
   ObjectId root_object(std::string_view name, std::string_view tag, std::string_view initial);
@@ -203,6 +204,7 @@ class Catalog final : public CatalogHooks {
   std::uint64_t first_unused_near(std::uint64_t position) const override {
     return object_ids_.first_unused_near(position);
   }
+  protocol::PointerHeaps pointer_heaps() const override;
   std::uint64_t seed_at_making(std::uint64_t id) const override;
 
   NameLock lock_name(std::string_view name);
@@ -298,7 +300,7 @@ class Catalog final : public CatalogHooks {
   std::atomic<std::uint64_t> ids_end_{0};
   std::uint64_t ids_taken_ = 0;  // `ids_mutex_` guards it.
   std::atomic<std::uint64_t> first_own_id_{UINT64_MAX};
-  ObjectIds object_ids_;
+  ObjectIds object_ids_{objects_.seed(), heap_.shard_count()};
   OwningStores owning_stores_;
 
   std::mutex mutex_;

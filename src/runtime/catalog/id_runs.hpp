@@ -24,6 +24,8 @@ class IdRuns {
     next = first + 1;
     return first;
   }
+  /// The position after the last that this thread has had.
+  std::uint64_t peek(std::uint32_t thread) const { return lanes_[thread % lanes_.size()].next; }
   /// The first unused ID of the run that this one is in, if a thread is still drawing on it.
   std::uint64_t first_unused_near(std::uint64_t id) const {
     for (const Lane& lane : lanes_) {

@@ -324,7 +324,7 @@ std::uint64_t OpenGroup::new_id() {
 ObjectId OpenGroup::make_object(std::string_view bytes) {
   const OutsideBody outside(*this);
   Catalog& catalog = catalog_with_ids();
-  const ObjectId id = catalog.new_object_id(bytes.size());
+  const ObjectId id = catalog.new_object_id(bytes);
   create(catalog.objects(), id.key(), bytes);
   lowest_new_number_ = std::min(lowest_new_number_.value_or(id.number), id.number);
   return id;

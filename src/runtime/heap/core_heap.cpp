@@ -98,6 +98,7 @@ std::shared_ptr<client::HeapSession> CoreHeap::attach(
        .wait_for_owner = wait,
        .replace_silent_owner_after = silence,
        .is_keeper = true,
+       .read_width = options.read_width,
        .timeout = timeout_,
        .reads_other_than = reads_other_than,
        .on_routes =

@@ -80,6 +80,7 @@ void Fetcher::prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, cons
   fetch.inbox = static_cast<std::uint8_t>(way.thread_number);
   fetch.bulk = way.access == Access::kOnce;
   fetch.hold.store(way.hold, std::memory_order_relaxed);
+  fetch.follows_pointers = false;
   fetch.container = space.id();
   fetch.hash = object.hash;
   fetch.started = now;
@@ -105,6 +106,7 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
                         Access access, Instant now) {
   PinTable& pins = Scheduler::pins();
   const std::uint32_t thread = pins.thread().thread_number();
+  const bool follows = access != Access::kOnce && follower_.follows_in(space);
   bool is_any_free = true;
   for (std::size_t i = 0; i < objects.size(); ++i) {
     starts[i].outcome = Outcome::kNoFetchFree;
@@ -119,6 +121,7 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
     Fetch* const fetch = starts[i].fetch;
     if (fetch == nullptr) continue;
     prepare(*fetch, space, objects[i], {Hold::kShared, starts[i].lane, thread, access}, now);
+    fetch->follows_pointers = follows && objects[i].is_used_soon();
   }
 
   std::int64_t claimed = 0;

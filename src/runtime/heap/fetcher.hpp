@@ -15,6 +15,7 @@
 #include "client/reader/reader.hpp"
 #include "farheap/object_space.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/heap/pointer_follower.hpp"
 
 namespace farheap::runtime {
 
@@ -25,6 +26,7 @@ class Fetcher final : private client::ReadSink {
  public:
   struct Wanted {
     bool is_guess() const { return most_bytes != SIZE_MAX; }
+    bool is_used_soon() const { return is_neighbour || !(is_guess() || was_hot); }
 
     std::string_view key;
     std::uint64_t hash;
@@ -81,6 +83,7 @@ class Fetcher final : private client::ReadSink {
   }
   bool has_work() const { return kept_bytes_ != 0 || reader_.has_work(); }
   client::Reader& reader() { return reader_; }
+  PointerFollower& follower() { return follower_; }
   client::LinkStats stats() const {
     client::LinkStats stats = reader_.stats();
     stats.hedged_reads += restarted_;
@@ -172,6 +175,11 @@ class Fetcher final : private client::ReadSink {
   void needs_stream(client::Read& read, std::size_t value_bytes) override;
   void corrupt(protocol::ServerId server, const client::Read& read) override;
   void silent(protocol::ServerId server, client::PathFault fault) override;
+  protocol::FollowPlan follow_plan() const override { return follower_.plan(); }
+  void followed(std::span<const client::Followed> objects, protocol::ServerId server,
+                Instant now) override {
+    follower_.take(objects, server, now);
+  }
 
   CoreHeap& heap_;
   Engine& engine_;
@@ -190,6 +198,8 @@ class Fetcher final : private client::ReadSink {
   /// Reads of a known size go a few at a time, which bounds their buffers.
   std::deque<StreamRead> waiting_sized_;
   std::size_t sized_bytes_in_flight_ = 0;
+
+  PointerFollower follower_{reader_};
 };
 
 }  // namespace farheap::runtime

@@ -97,12 +97,18 @@ void ObjectWatch::stop(std::size_t objects) const {
   misses_to_ignore = objects;
 }
 
-void ObjectWatch::follow(CoreSpace& objects, std::string_view key, std::size_t value_bytes,
+void ObjectWatch::follow(CoreSpace& objects, std::string_view key, const Entry* entry,
                          Access access) {
   --accesses_left;
   if (key.size() != sizeof(std::uint64_t)) return;
+  const bool exists = entry != nullptr && !entry->has(State::kAbsent);
+  const std::size_t value_bytes = exists ? entry->value_bytes() : 0;
   const Walks::Step step{Stored<std::uint64_t>::load(key), value_bytes,
                          std::exchange(just_missed, false), access};
+  // An entry counts only the uses after its first.
+  const bool is_first_use = exists && !entry->has(State::kUses | State::kBiased);
+  if (is_first_use && access == Access::kNormal)
+    objects.heap().fetcher().follower().note_first_use(objects, step.id, entry->value());
   auto& all = per_thread<Habits>();
   Walks::Outcome outcome;
   all.in_each_order(objects, step.id, [&](auto& habits, const MakingOrder& order) {

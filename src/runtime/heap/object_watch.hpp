@@ -1,4 +1,5 @@
 // Fetches ahead of a thread that uses objects which were made together, and so have close IDs.
+// It also shows the heap's `PointerFollower` which objects the thread uses.
 //
 // A miss starts the thread's watch, which ends once it has long fetched nothing. A thread that
 // stays among resident objects pays a single test for each access.
@@ -13,6 +14,7 @@
 namespace farheap::runtime {
 
 class CoreSpace;
+class Entry;
 
 class ObjectWatch {
  public:
@@ -29,9 +31,8 @@ class ObjectWatch {
   static void end_miss();
   /// For a caller that does its own placing of this many objects. As many misses start no watch.
   void stop(std::size_t objects = 1) const;
-  /// Call it after each access while the watch is on.
-  static void follow(CoreSpace& objects, std::string_view key, std::size_t value_bytes,
-                     Access access);
+  /// Call it after each access while the watch is on. `entry` is pinned, and null if there is none.
+  static void follow(CoreSpace& objects, std::string_view key, const Entry* entry, Access access);
 
  private:
   static bool fetch_with_neighbours(CoreSpace& objects, std::string_view key, Access access);

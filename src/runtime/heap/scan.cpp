@@ -84,7 +84,7 @@ Pending<KeptPage> Scan::send(Asked& asked, PageKeeper::Purpose purpose) {
   request.keys_only |= purpose == PageKeeper::Purpose::kProbe;
   if (!request.keys_only) {
     if (!departures_) departures_ = space_.departures();
-    asked.age = {space_.saved_version(), space_.drop_gate().stamp(), departures_->now()};
+    asked.age = {space_.saved_version(), space_.drop_gate().stamp(), Clock::now()};
     if (space_.drop_gate().unsaved_drops() != 0) asked.age.drop_stamp.reset();
   }
   CoreHeap& heap = space_.heap();

@@ -43,7 +43,7 @@ class Scan {
     std::optional<std::uint64_t> version;
     /// Empty if the pool had yet to hear of a drop.
     std::optional<std::uint64_t> drop_stamp;
-    Departures::Moment moment = 0;
+    Instant moment;
   };
   struct Asked {
     client::ScanRequest request;

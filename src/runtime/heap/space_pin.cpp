@@ -182,8 +182,9 @@ template <class Key>
   PinTable& pins = Scheduler::pins();
   count_access(pins);
   const Lookup lookup{key_bytes(key), hash(key_bytes(key)), access == Access::kNormal, false};
-  ReadPin pin = make_read_pin(pins, pin_fetched(pins, lookup, access));
-  if (watch_.is_on()) ObjectWatch::follow(*this, lookup.key, pin.bytes().size(), access);
+  const Pinned pinned = pin_fetched(pins, lookup, access);
+  ReadPin pin = make_read_pin(pins, pinned);
+  if (watch_.is_on()) ObjectWatch::follow(*this, lookup.key, pin ? pinned.entry : nullptr, access);
   return pin;
 }
 
@@ -244,7 +245,7 @@ template <class Key>
   }
   check_writable(key);
   if (watch_.is_on()) [[unlikely]]
-    ObjectWatch::follow(*this, key, pin.view().size(), access);
+    ObjectWatch::follow(*this, key, &pins.entry(pin.slot_), access);
   return pin;
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/following.hpp"
 #include "protocol/object.hpp"
 #include "runtime/interface/hint_room.hpp"
 
@@ -50,6 +51,8 @@ class CatalogHooks {
   virtual std::uint64_t first_own_id() const = 0;
   /// This owner has given out none from here up.
   virtual std::uint64_t next_id() const = 0;
+  /// The latest few of the IDs that pointers into this heap hold.
+  virtual protocol::PointerHeaps pointer_heaps() const = 0;
   /// The seed of the objects' container in the heap that made this one, before any import.
   virtual std::uint64_t seed_at_making(std::uint64_t id) const = 0;
 };

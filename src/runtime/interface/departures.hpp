@@ -11,14 +11,13 @@
 #include <memory>
 #include <mutex>
 
+#include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 
 namespace farheap::runtime {
 
 class Departures {
  public:
-  using Moment = std::uint64_t;
-
   /// A container's own part. It records only while someone holds the result of `share`.
   class Recorder {
    public:
@@ -39,7 +38,7 @@ class Departures {
         is_wanted_ = false;
         return wanted_.reset();
       }
-      const Moment now = departures->clock_;
+      const Instant now = Clock::now();
       for (const auto& leaver : leavers) {
         if (leaver.was_unread) continue;
         departures->slots_[leaver.hash % kSlots].store(now, std::memory_order_release);
@@ -52,16 +51,14 @@ class Departures {
     std::weak_ptr<Departures> wanted_;
   };
 
-  Moment now() { return ++clock_; }
-  bool may_have_left(std::uint64_t hash, Moment since) const {
-    return slots_[hash % kSlots] >= since;
+  bool may_have_left(std::uint64_t hash, Instant since) const {
+    return slots_[hash % kSlots].load() >= since;
   }
 
  private:
   static constexpr std::size_t kSlots = 8192;
 
-  std::atomic<Moment> clock_{0};
-  std::array<std::atomic<Moment>, kSlots> slots_{};
+  std::array<std::atomic<Instant>, kSlots> slots_{};
 };
 
 }  // namespace farheap::runtime

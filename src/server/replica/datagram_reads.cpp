@@ -33,7 +33,7 @@ std::optional<std::size_t> DatagramReads::add(const Owner& owner, std::string_vi
     lookups_.push_back({nullptr, hash, kUsualObjectBytes});
   }
   heap.note_owner_activity();
-  requests_.push_back({&owner, parser.id(), first, parser.count()});
+  requests_.push_back({&owner, parser.id(), first, parser.count(), parser.extension()});
   return requests_.size() - 1;
 }
 
@@ -98,17 +98,26 @@ std::string_view DatagramReads::answer(std::size_t number, protocol::LoadSignal 
   if (looked_up_ < lookups_.size()) find_objects();
   const Request& request = requests_[number];
   counts_.read_requests.add(1);
-  counts_.objects_read.add(request.count);
   protocol::ReadReplyBuilder reply(reply_, request.count);
   for (std::size_t i = 0; i < request.count; ++i) add_item(reply, request.first + i);
+  const std::size_t objects =
+      request.count + (request.follow_plan.empty() ? 0 : add_followed(reply, request));
+  counts_.objects_read.add(objects);
   // Checked last, so that a fenced owner never sees its successor's writes.
   if (!request.owner->heap->is_owner(request.owner->epoch)) {
     reply = protocol::ReadReplyBuilder(reply_, request.count);
     for (std::size_t i = 0; i < request.count; ++i) reply.add_status(ReadStatus::kFenced);
   }
   const std::string_view bytes = reply.finish(request.id, signal);
-  request.owner->heap->note_read(request.count, bytes.size());
+  request.owner->heap->note_read(objects, bytes.size());
   return bytes;
+}
+
+std::size_t DatagramReads::add_followed(protocol::ReadReplyBuilder& reply, const Request& request) {
+  if (!walk_.begin(request.follow_plan, request.count)) return 0;
+  for (std::size_t i = request.first; i < request.first + request.count; ++i)
+    walk_.add_key(wanted_[i].container, wanted_[i].key, lookups_[i].hash, wanted_[i].object);
+  return walk_.finish(*request.owner->heap, reply);
 }
 
 void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, std::size_t number) {

@@ -12,6 +12,7 @@
 #include "protocol/datagram_read.hpp"
 #include "server/replica/holdings.hpp"
 #include "server/replica/outputs.hpp"
+#include "server/replica/pointer_walk.hpp"
 
 namespace farheap::server {
 
@@ -45,10 +46,12 @@ class DatagramReads {
     std::uint64_t id;
     std::size_t first;
     std::size_t count;
+    std::string_view follow_plan;
   };
 
   void find_objects();
   void add_item(protocol::ReadReplyBuilder& reply, std::size_t number);
+  std::size_t add_followed(protocol::ReadReplyBuilder& reply, const Request& request);
 
   WorkerCounts& counts_;
   std::vector<Wanted> wanted_;
@@ -57,6 +60,7 @@ class DatagramReads {
   std::vector<Request> requests_;
   std::string gathered_;
   std::array<char, protocol::kMaxReadReplyBytes> reply_;
+  PointerWalk walk_;
 };
 
 }  // namespace farheap::server

@@ -108,7 +108,7 @@ class Mix {
 };
 
 /// No seed picks these by itself, since that would change what every seed picks.
-inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls", "key-order"};
+inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls", "key-order", "chains"};
 
 template <class Kind>
 struct ListedMix {

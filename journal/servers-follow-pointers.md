@@ -1,0 +1,3 @@
+# Servers follow pointers
+
+## Other shapes
