@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kKeepersSign = " +";
 constexpr std::string_view kBareSessionsSign = " -";
+constexpr std::string_view kWidthSign = " ~";
 constexpr std::string_view kSiteSign = " @";
 constexpr std::string_view kLifelineSign = " !";
 
@@ -32,6 +33,11 @@ std::string_view name_and_site_in(std::string_view label) {
   return process;
 }
 
+std::string_view name_and_width_in(std::string_view label) {
+  const std::string_view all = name_and_site_in(label);
+  return all.substr(0, all.rfind(kSiteSign));
+}
+
 }  // namespace
 
 std::string keepers_label(std::string_view process) {
@@ -40,13 +46,22 @@ std::string keepers_label(std::string_view process) {
 
 std::string label_for(const OpenHeap& request) {
   std::string label = request.label;
+  if (request.read_width != 0) label.append(kWidthSign).append(std::to_string(request.read_width));
   if (!request.site.empty()) label.append(kSiteSign).append(request.site);
   return label.append(request.is_keeper ? kKeepersSign : kBareSessionsSign);
 }
 
 std::string_view owner_name(const HeapRecord& record) {
-  const std::string_view both = name_and_site_in(record.owner_label);
-  return both.substr(0, both.rfind(kSiteSign));
+  const std::string_view both = name_and_width_in(record.owner_label);
+  return both.substr(0, both.rfind(kWidthSign));
+}
+
+std::uint32_t asked_read_width(const HeapRecord& record) {
+  const std::string_view both = name_and_width_in(record.owner_label);
+  std::uint32_t width = 0;
+  if (const std::size_t sign = both.rfind(kWidthSign); sign != std::string_view::npos)
+    std::from_chars(both.data() + sign + kWidthSign.size(), both.data() + both.size(), width);
+  return width;
 }
 
 std::string_view owner_site(const HeapRecord& record) {

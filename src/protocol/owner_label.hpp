@@ -1,6 +1,8 @@
 // What a heap's record says of its owner, as suffixes of the owner's label: "host:pid @site ! +7".
 // Nodes of every release store a label as it is.
 //
+// A read width that this owner or an earlier one has asked for comes before the site, as " ~1".
+//
 // The *site* is where the process runs (client/site.hpp). The " !" says that the owner has a
 // lifeline (owner_lifeline.hpp), and that no leader has seen it end.
 //
@@ -10,6 +12,7 @@
 // release 0.3, a stored label may lack the sign or the epoch.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -25,6 +28,8 @@ std::string label_for(const OpenHeap& request);
 std::string_view owner_name(const HeapRecord& record);
 /// Empty if the owner gave none.
 std::string_view owner_site(const HeapRecord& record);
+/// Zero unless some owner has asked for one.
+std::uint32_t asked_read_width(const HeapRecord& record);
 bool has_lifeline(const HeapRecord& record);
 void set_has_lifeline(HeapRecord& record, bool has);
 /// Every owner from this epoch on has been a keeper. It is the next epoch if the last was not.

@@ -101,5 +101,51 @@ TEST_P(Width, ADrainSpreadsOverManyServersThoughOneIsEmpty) {
   EXPECT_LT(busiest, server(1).used_bytes(sizes) / 2);
 }
 
+class AskedWidth : public ModelPool {
+ protected:
+  HeapId open_at_width(std::uint32_t width, double share_of_server) {
+    const HeapId heap =
+        insist(OpenHeap{.name = "graph", .take_over = true, .token = ++token_, .read_width = width})
+            .record.value()
+            .heap;
+    sizes[heap] = static_cast<std::uint64_t>(share_of_server * kGiB / kDefaultShardCount);
+    return heap;
+  }
+  std::size_t settled_width(HeapId heap) {
+    run_for(90s);
+    const std::size_t before = transactions_with_writes;
+    run_for(10s);
+    EXPECT_EQ(transactions_with_writes, before) << "shards never stopped moving";
+    EXPECT_TRUE(status().healthy());
+    return members(heap, 0).size();
+  }
+
+ private:
+  std::uint64_t token_ = 1000;
+};
+
+TEST_F(AskedWidth, OfOneHoldsOnACrowdedServerAndAfterItsDeath) {
+  start(8);
+  const HeapId heap = open_at_width(1, 0.8);
+  EXPECT_EQ(members(heap, 0).size(), 1U);
+  EXPECT_EQ(settled_width(heap), 1U);
+  kill(*members(heap, 0).begin());
+  EXPECT_EQ(settled_width(heap), 1U);
+}
+
+TEST_F(AskedWidth, NarrowsAnOldHeapAndOutlastsItsOwner) {
+  start(8);
+  const HeapId heap = open_at_width(0, 0.3);
+  EXPECT_EQ(settled_width(heap), 4U);
+  open_at_width(1, 0.3);
+  open_at_width(0, 0.3);
+  EXPECT_EQ(settled_width(heap), 1U);
+}
+
+TEST_F(AskedWidth, GivesWayWhenTheServerIsNearlyFull) {
+  start(8);
+  EXPECT_GT(settled_width(open_at_width(1, 0.95)), 1U);
+}
+
 }  // namespace
 }  // namespace farheap::coordinator

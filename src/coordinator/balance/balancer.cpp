@@ -179,8 +179,8 @@ bool Balancer::may_relieve_soon(const Server& server) const {
   });
 }
 
-double Balancer::goal_of(Pass pass, bool urgent) const {
-  return pass >= Pass::kWidening && !urgent ? levels_.comfortable() : levels_.mean;
+double Balancer::goal_of(Pass pass, bool urgent, const PoolFullness& levels) {
+  return pass >= Pass::kWidening && !urgent ? levels.comfortable() : levels.mean;
 }
 
 bool Balancer::unload(Server& source, bool urgent) {
@@ -191,7 +191,7 @@ bool Balancer::unload(Server& source, bool urgent) {
        {Pass::kGroups, Pass::kWithinHomes, Pass::kWidening, Pass::kJoiningPartners}) {
     if (pass == Pass::kWidening && !may_widen) break;
     for (const auto& [bytes, id] : heaps) {
-      if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
+      if (fullness(source) <= goal_of(pass, urgent, levels_) || busy_moving(source)) break;
       Heap& heap = *pool_.catalog.find(id);
       // Otherwise the move that cooled a server would be the first to be undone.
       const bool stays =
@@ -235,9 +235,16 @@ bool Balancer::move_singly(Server& source, Heap& heap, const std::vector<ShardIn
                            Pass pass, bool urgent) {
   Placer placer(pool_, heap, urgent);
   if (pass == Pass::kJoiningPartners) placer.let_partners_meet();
+  const bool is_choice_to_widen = pass >= Pass::kWidening && !urgent;
+  if (is_choice_to_widen && protocol::asked_read_width(heap.record) != 0 &&
+      fullness(source) <= placer.levels().crowded()) {
+    return false;
+  }
   bool moved = false;
   for (const ShardIndex index : shards) {
-    if (fullness(source) <= goal_of(pass, urgent) || busy_moving(source)) break;
+    if (fullness(source) <= goal_of(pass, urgent, levels_.for_heap(heap.record)) ||
+        busy_moving(source))
+      break;
     const Shard& shard = heap.record.shards[index];
     const Role role = role_of(shard, source.id());
     const std::uint64_t bytes = pool_.shard_bytes(heap, index);

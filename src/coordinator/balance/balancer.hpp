@@ -39,7 +39,7 @@ class Balancer {
   bool move_singly(Server& source, Heap& heap, const std::vector<ShardIndex>& shards, Pass pass,
                    bool urgent);
   /// The fullness at which a pass stops.
-  double goal_of(Pass pass, bool urgent) const;
+  static double goal_of(Pass pass, bool urgent, const PoolFullness& levels);
   bool has_vacant_server() const;
   void make_room_for_repair();
   /// Whether no server has had a transfer lately.

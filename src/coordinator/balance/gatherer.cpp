@@ -26,6 +26,21 @@ Server* emptiest_home(Pool& pool, const Placer& placer, ShardIndex index, Role r
   return best;
 }
 
+// With one home for preferred copies, partners can differ only in their second copies.
+void part_from_partner(Pool& pool, Heap& heap, Placer& placer, ShardIndex index) {
+  const std::vector<protocol::Shard>& shards = heap.record.shards;
+  const protocol::Shard& partner = shards[protocol::partner_of(index, shards.size())];
+  Server& second = pool.roster.at(shards[index].members.back().server);
+  if (!placer.spread().is_home(partner.members.front().server, Role::kPreferred) ||
+      partner.members.back().server != second.id() || busy_moving(second)) {
+    return;
+  }
+  Server* other =
+      emptiest_home(pool, placer, index, Role::kSecond, second, pool.shard_bytes(heap, index));
+  if (other != nullptr && !placer.spread().is_home(other->id(), Role::kPreferred))
+    move_copy(pool, placer, heap, index, second, *other);
+}
+
 void gather(Pool& pool, Heap& heap, Placer& placer, Role role) {
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
@@ -37,6 +52,8 @@ void gather(Pool& pool, Heap& heap, Placer& placer, Role role) {
     } else if (Server* home =
                    emptiest_home(pool, placer, index, role, stray, pool.shard_bytes(heap, index))) {
       move_copy(pool, placer, heap, index, stray, *home);
+    } else if (role == Role::kPreferred && placer.spread().width(role) == 1) {
+      part_from_partner(pool, heap, placer, index);
     }
   }
 }

@@ -164,7 +164,9 @@ void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (deposed.size() == kDeposedOwnersKept) deposed.erase(deposed.begin());
   deposed.push_back(record.owner_token);
   record.owner_token = request.token;
-  const std::string label = protocol::label_for(request);
+  protocol::OpenHeap with_width = request;
+  if (request.read_width == 0) with_width.read_width = protocol::asked_read_width(record);
+  const std::string label = protocol::label_for(with_width);
   record.owner_label = valid_name(label) ? label : protocol::keepers_label("an unnamed process");
   protocol::set_kept_since(record, kept_since);
   protocol::set_has_lifeline(record, false);
@@ -255,7 +257,7 @@ Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
   Heap& heap = heaps.empty() ? pool.catalog.create(tenant, request.name, pool.policy.shard_count)
                              : *heaps.front();
-  if (heaps.empty()) place_new_heap(pool, heap);
+  if (heaps.empty()) place_new_heap(pool, heap, request.read_width);
   if (request.take_over) takeovers.note_request(heap, request.token, link);
   if (heap.record.owner_token != request.token) make_owner(pool, heap, request);
   if (request.take_over && awaits_deposed_owner(pool, heap, link)) {

@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/owner_label.hpp"
+
 namespace farheap::coordinator {
 
 Role role_of(const protocol::Shard& shard, ServerId server) {
   return shard.members.front().server == server ? Role::kPreferred : Role::kSecond;
 }
 
-Widths Widths::of(const Pool& pool) {
+Widths Widths::of(const Pool& pool, std::uint32_t asked_read_width) {
+  if (asked_read_width != 0) return {asked_read_width, pool.policy.scatter_width};
   const std::size_t both = pool.policy.read_width + pool.policy.scatter_width;
   const bool has_flash = std::ranges::any_of(pool.roster.servers(), [](const auto& entry) {
     const Server& server = entry.second;
@@ -37,8 +40,9 @@ HeapSpread::HeapSpread(const Pool& pool, const Heap& heap, const PoolFullness& f
   const auto servers =
       static_cast<std::size_t>(std::ceil(share * static_cast<double>(fullness.servers)));
   const std::size_t needed = (std::min(servers, pool.catalog.names().size()) * 5 + 7) / 8;
-  const auto [read_width, scatter, shares_roles] = Widths::of(pool);
-  preferred.width = std::max(needed, read_width);
+  const std::uint32_t asked = protocol::asked_read_width(heap.record);
+  const auto [read_width, scatter, shares_roles] = Widths::of(pool, asked);
+  preferred.width = asked != 0 ? read_width : std::max(needed, read_width);
   // Second copies cost no read packets, so they spread a little if that puts every server to use.
   const bool within_reach =
       !shares_roles && fullness.servers <= read_width + scatter + (scatter / 2);

@@ -19,7 +19,7 @@ Role role_of(const protocol::Shard& shard, ServerId server);
 
 /// Over how many servers a heap's copies of each role lie, unless it is large.
 struct Widths {
-  static Widths of(const Pool& pool);
+  static Widths of(const Pool& pool, std::uint32_t asked_read_width);
 
   std::size_t read = 0;
   std::size_t scatter = 0;

@@ -85,7 +85,8 @@ void part_partners(std::vector<Shard>& shards) {
 /// Deals out the shards of one new heap.
 class Dealer {
  public:
-  explicit Dealer(Pool& pool) : pool_(pool), nominal_bytes_(nominal_shard_bytes(pool.roster)) {
+  Dealer(Pool& pool, const Widths& widths)
+      : pool_(pool), nominal_bytes_(nominal_shard_bytes(pool.roster)) {
     for (auto& [id, server] : pool.roster.servers()) {
       if (server.takes_shards()) ranked_.push_back(&server);
     }
@@ -98,7 +99,6 @@ class Dealer {
     shuffle(ranked_.size(), pool.random,
             [&](std::size_t i, std::size_t j) { std::swap(ranked_[i], ranked_[j]); });
     std::ranges::stable_sort(ranked_, {}, [&](const Server* server) { return load(*server); });
-    const Widths widths = Widths::of(pool);
     const std::size_t width = std::min(widths.read, ranked_.size());
     // Either role takes as many bytes. Left to chance, some servers would get half as many reads
     // again as the mean, and a query waits for its slowest server.
@@ -225,8 +225,8 @@ bool shares_pair_with_partner(const std::vector<Shard>& shards, ShardIndex index
   return partner != index && have_one_pair(shards[index], shards[partner]);
 }
 
-void place_new_heap(Pool& pool, Heap& heap) {
-  Dealer dealer(pool);
+void place_new_heap(Pool& pool, Heap& heap, std::uint32_t asked_read_width) {
+  Dealer dealer(pool, Widths::of(pool, asked_read_width));
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     pool.catalog.set_shard(heap, index, dealer.deal(heap), "its heap is new");
   }
@@ -239,7 +239,7 @@ Placer::Placer(const Pool& pool, const Heap& heap, bool urgent)
       heap_(heap),
       pressed_(urgent || pool.stranded.active(pool.now)),
       nominal_bytes_(nominal_shard_bytes(pool.roster)),
-      levels_(pool.roster),
+      levels_(PoolFullness(pool.roster).for_heap(heap.record)),
       spread_(pool, heap, levels_),
       keeps_partners_apart_(pool.policy.read_width > 1 || pool.policy.scatter_width > 1) {
   uses_whole_pool_ = std::ranges::all_of(pool.roster.servers(), [&](const auto& entry) {

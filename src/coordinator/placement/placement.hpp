@@ -33,7 +33,7 @@ void book_transfer(Pool& pool, const Heap& heap, Server& target, std::uint64_t b
 bool shares_pair_with_partner(const std::vector<protocol::Shard>& shards, ShardIndex index);
 
 /// Lays out a new heap's shards. Needs two servers that take shards.
-void place_new_heap(Pool& pool, Heap& heap);
+void place_new_heap(Pool& pool, Heap& heap, std::uint32_t asked_read_width);
 
 /// Where further copies of one heap's shards may go. Valid for one round of decisions.
 class Placer {
