@@ -11,6 +11,7 @@
 #include "runtime/heap/neighbours.hpp"
 #include "runtime/heap/walks.hpp"
 #include "runtime/prefetch/attention.hpp"
+#include "runtime/prefetch/drift.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -38,6 +39,7 @@ struct Habits {
   }
 
   Attention attention;
+  Drift drift;
   InOrder plain{.walks = Walks(Neighbourhoods())};
   /// It starts more warily, or random accesses would waste twice as many fetches.
   InOrder by_shard{.walks = Walks(Neighbourhoods(10))};
@@ -120,6 +122,8 @@ void ObjectWatch::follow(CoreSpace& objects, std::string_view key, const Entry* 
       habits.neighbours.visit(order, step.id, value_bytes, step.missed);
     }
   });
+  if (!outcome.is_on_walk && is_first_use && value_bytes <= protocol::kMaxFollowedValueBytes)
+    outcome.has_fetched = Walks::fetch_ids(objects, all.drift.visit(step.id), step);
   if (!outcome.has_fetched) return;
   accesses_left = kAccessesAfterFetch;
   all.attention.wake();
