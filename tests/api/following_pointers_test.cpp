@@ -8,8 +8,6 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/ptr.hpp"
-#include "runtime/heap/core_heap.hpp"
-#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
@@ -125,26 +123,6 @@ TEST_F(FollowingPointersTest, AMissBringsWhatTheProgramHasBeenUsing) {
   EXPECT_EQ(brought_by_a_miss(), "x--- x");
   use_chains(24, [](const Chain& chain) { chain.nodes[0].load(); });
   EXPECT_EQ(brought_by_a_miss(), "x--- -");
-}
-
-TEST_F(FollowingPointersTest, ObjectsThatLieWithOthersAreStillStreamedInTheirOwnOrder) {
-  std::vector<Node> old(6000);
-  std::ranges::generate(old, [&] { return heap().make<ForkedNode>(); });
-  std::vector<Node> made(9000);
-  Dice dice(1);
-  std::ranges::generate(made, [&] { return heap().make<ForkedNode>(old[dice.below(4000)]); });
-  close_heap();
-  const Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 64 << 20})});
-  std::size_t unforeseen = 0;
-  on_new_thread([&] {
-    runtime::CoreSpace& objects = runtime::core_of(made[0].space());
-    for (const Node node : made) {
-      unforeseen += objects.heap().engine().store().index.peek(objects.hash(node.key())) == 0;
-      node.load();
-    }
-  });
-  RecordProperty("unforeseen", static_cast<int>(unforeseen));
-  EXPECT_LT(unforeseen, 200U);
 }
 
 TEST_F(FollowingPointersTest, AWidthOfOneKeepsAnyChainOnOneServer) {

@@ -11,7 +11,6 @@
 #include "runtime/heap/neighbours.hpp"
 #include "runtime/heap/walks.hpp"
 #include "runtime/prefetch/attention.hpp"
-#include "runtime/prefetch/drift.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -39,7 +38,6 @@ struct Habits {
   }
 
   Attention attention;
-  Drift drift;
   InOrder plain{.walks = Walks(Neighbourhoods())};
   /// It starts more warily, or random accesses would waste twice as many fetches.
   InOrder by_shard{.walks = Walks(Neighbourhoods(10))};
@@ -122,8 +120,6 @@ void ObjectWatch::follow(CoreSpace& objects, std::string_view key, const Entry* 
       habits.neighbours.visit(order, step.id, value_bytes, step.missed);
     }
   });
-  if (!outcome.is_on_walk && is_first_use && value_bytes <= protocol::kMaxFollowedValueBytes)
-    outcome.has_fetched = Walks::fetch_ids(objects, all.drift.visit(step.id), step);
   if (!outcome.has_fetched) return;
   accesses_left = kAccessesAfterFetch;
   all.attention.wake();

@@ -51,13 +51,6 @@ Walks::Outcome Walks::visit(CoreSpace& objects, const MakingOrder& order, const 
   return {true, fetch(objects, order, plan, step.access, most_bytes)};
 }
 
-bool Walks::fetch_ids(CoreSpace& objects, ItemRange ids, const Step& step) {
-  absl::InlinedVector<std::uint64_t, 64> each;
-  for (std::uint64_t id = ids.begin; id < ids.end; ++id) each.push_back(id);
-  return !each.empty() &&
-         prefetch_ids(objects, each, step.access, kMostTimesUsualSize * step.value_bytes);
-}
-
 bool Walks::is_worth_sorting(const Step& step) {
   const std::uint64_t page = step.id / MakingOrder::kPageIds;
   if (mark_of(page) == static_cast<std::uint16_t>(page)) {

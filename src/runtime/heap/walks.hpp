@@ -32,8 +32,6 @@ class Walks {
 
   /// Call it for each access.
   Outcome visit(CoreSpace& objects, const MakingOrder& order, const Step& step);
-  /// For a walk that something else has found. Returns whether any of them was not resident.
-  static bool fetch_ids(CoreSpace& objects, ItemRange ids, const Step& step);
 
  private:
   bool is_worth_sorting(const Step& step);
