@@ -1,5 +1,8 @@
 // What a server adds to a datagram read that asks it to follow pointers.
 
+#include <chrono>
+#include <optional>
+
 #include "farheap/object_id.hpp"
 #include "protocol/following.hpp"
 #include "server/replica_fixture.hpp"
@@ -11,6 +14,8 @@ using protocol::FollowRule;
 
 class PointerWalkTest : public ReplicaTest {
  protected:
+  explicit PointerWalkTest(std::optional<TestFlash> flash = {}) : ReplicaTest(flash) {}
+
   using Numbers = std::vector<std::uint64_t>;
   static constexpr std::uint64_t kPointerHeap = 0x91A2B3C4D5E6F708;
 
@@ -161,6 +166,22 @@ TEST_F(PointerWalkTest, KeepsToItsBounds) {
   put_chain(2001, 40, protocol::kMaxFollowedValueBytes);
   set_chances({FollowRule::kCertain}, protocol::kMaxFollowedValueBytes);
   EXPECT_EQ(followed_from({2001, 2021}).size(), 11U);
+}
+
+class PointerWalkBesideFlash : public PointerWalkTest {
+ protected:
+  PointerWalkBesideFlash() : PointerWalkTest(TestFlash{}) {}
+};
+
+// Only saved values spill.
+TEST_F(PointerWalkBesideFlash, NeitherEntersNorSearchesAValueThatHasSpilled) {
+  set_chances({FollowRule::kCertain});
+  put_chain(3, 2);
+  ASSERT_EQ(owner_.write(0, {}, writes_), protocol::DataStatus::kOk);
+  run_for(std::chrono::milliseconds(20));
+  put_chain(1, 2);
+  EXPECT_EQ(followed_from({1}), Numbers{2});
+  EXPECT_EQ(followed_from({3}, protocol::ReadStatus::kDeferred), Numbers{});
 }
 
 }  // namespace

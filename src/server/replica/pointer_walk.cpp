@@ -6,11 +6,11 @@
 namespace farheap::server {
 namespace {
 
-// Whether the object is the key's, and its value can be had at once and is small.
+// Whether the object is the key's, and its value is small and in memory.
 bool is_at_hand(const Object* object, std::string_view key) {
   if (object == nullptr) return false;
   const Object::Header is = object->header();
-  return !is.erased && is.value_bytes <= protocol::kMaxFollowedValueBytes &&
+  return !is.erased && !is.spilled && is.value_bytes <= protocol::kMaxFollowedValueBytes &&
          are_same_key(object->key(is), key);
 }
 

@@ -2,7 +2,7 @@
 //
 // It adds only what a plain read of the same key, in the same request, would have been given at
 // once. A pointer to anything else ends its path: another server's shard, an object that is absent
-// or damaged, or one that is not at hand. Paths advance together, so their cache misses overlap.
+// or damaged, or one that is on flash. Paths advance together, so their cache misses overlap.
 #pragma once
 
 #include <array>
