@@ -6,11 +6,13 @@
 #include <immintrin.h>
 #endif
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <climits>
 #include <cstring>
 
+#include "base/branch_free.hpp"
 #include "base/check.hpp"
 
 namespace farheap {
@@ -24,36 +26,6 @@ void clear_upper_registers() {
   if (__builtin_cpu_supports("avx")) __asm__ volatile("vzeroupper");
 #endif
 }
-
-#if defined(__x86_64__)
-constexpr std::size_t kCrcWordBytes = sizeof(std::uint64_t);
-constexpr std::size_t kMostBytesByWord = 768;
-
-// Short values of mixed sizes cost ISA-L more in mispredicted branches than its width gains.
-bool goes_by_word(std::string_view bytes) {
-  return bytes.size() >= kCrcWordBytes && bytes.size() <= kMostBytesByWord &&
-         __builtin_cpu_supports("sse4.2");
-}
-
-/// The odd bytes come first, as the end of a word of zeros, so the loop's end is the only branch.
-template <bool kCopies>
-[[gnu::target("sse4.2")]] std::uint32_t crc32c_by_word([[maybe_unused]] char* target,
-                                                       std::string_view bytes,
-                                                       std::uint32_t previous) {
-  const auto take_word = [&](std::size_t at) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, bytes.data() + at, sizeof word);
-    if constexpr (kCopies) std::memcpy(target + at, &word, sizeof word);
-    return word;
-  };
-  std::size_t at = ((bytes.size() - 1) % kCrcWordBytes) + 1;
-  const std::size_t bits = CHAR_BIT * at;
-  std::uint64_t crc = ~previous;
-  crc = _mm_crc32_u64(0, (take_word(0) ^ crc) << (64 - bits)) ^ (crc >> (bits - 1) >> 1);
-  for (; at < bytes.size(); at += kCrcWordBytes) crc = _mm_crc32_u64(crc, take_word(at));
-  return ~static_cast<std::uint32_t>(crc);
-}
-#endif
 
 // Polynomials modulo the checksum's own, with the highest bit standing for 1.
 constexpr std::uint32_t kPolynomial = 0x82F63B78;
@@ -99,6 +71,60 @@ constexpr auto kShifts = [] {
   }
   return shifts;
 }();
+
+#if defined(__x86_64__)
+constexpr std::size_t kCrcWordBytes = sizeof(std::uint64_t);
+constexpr std::size_t kMostBytesByWord = 768;
+
+// Short values of mixed sizes cost ISA-L more in mispredicted branches than its width gains.
+bool goes_by_word(std::string_view bytes) {
+  return bytes.size() >= kCrcWordBytes && bytes.size() <= kMostBytesByWord &&
+         __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("pclmul");
+}
+
+/// What a checksum is multiplied by when this many words follow it.
+constexpr auto kWordShifts = [] {
+  std::array<std::uint32_t, kMostBytesByWord / kCrcWordBytes> shifts{kOne};
+  for (std::size_t words = 1; words < shifts.size(); ++words)
+    shifts[words] = multiply(shifts[words - 1], kShifts[0][kCrcWordBytes]);
+  return shifts;
+}();
+
+/// The odd bytes come first, as the end of a word of zeros, so the loop's end is the only branch.
+/// A step takes three cycles, so the rest goes as three streams side by side.
+template <bool kCopies>
+[[gnu::target("pclmul,sse4.2")]] std::uint32_t crc32c_by_word([[maybe_unused]] char* target,
+                                                              std::string_view bytes,
+                                                              std::uint32_t previous) {
+  const auto take_word = [&](std::size_t at) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, bytes.data() + at, sizeof word);
+    if constexpr (kCopies) std::memcpy(target + at, &word, sizeof word);
+    return word;
+  };
+  std::size_t at = ((bytes.size() - 1) % kCrcWordBytes) + 1;
+  const std::size_t bits = CHAR_BIT * at;
+  std::uint64_t crc = ~previous;
+  crc = _mm_crc32_u64(0, (take_word(0) ^ crc) << (64 - bits)) ^ (crc >> (bits - 1) >> 1);
+  const std::size_t words = (bytes.size() - at) / kCrcWordBytes / 3;
+  const std::size_t third = words * kCrcWordBytes;
+  const std::size_t start = bytes.size() - (3 * third);
+  for (int odd = 0; odd < 2; ++odd, at += kCrcWordBytes) {
+    const std::uint64_t word = take_word(std::min(at, bytes.size() - kCrcWordBytes));
+    crc = choose<std::uint64_t>(at < start, _mm_crc32_u64(crc, word), crc);
+  }
+  std::uint64_t middle = 0;
+  std::uint64_t last = 0;
+  for (at = start; at != start + third; at += kCrcWordBytes) {
+    crc = _mm_crc32_u64(crc, take_word(at));
+    middle = _mm_crc32_u64(middle, take_word(at + third));
+    last = _mm_crc32_u64(last, take_word(at + (2 * third)));
+  }
+  return ~(multiply_quickly(static_cast<std::uint32_t>(crc), kWordShifts[2 * words]) ^
+           multiply_quickly(static_cast<std::uint32_t>(middle), kWordShifts[words]) ^
+           static_cast<std::uint32_t>(last));
+}
+#endif
 
 }  // namespace
 
