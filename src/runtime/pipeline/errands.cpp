@@ -104,14 +104,15 @@ void Errands::expect_more() const {
 [[gnu::always_inline]] inline void Errands::end(const Errand& errand, VisitStage stage) {
   errand.receipt->release(errand.number, stage, errand.note);
   const OutcomeLabel label{errand.number, stage == VisitStage::kVisited};
-  outcomes_.emplace_back(inlets_[errand.from], label.word(), errand.note);
+  Inlet& inlet = inlets_[errand.from];
+  outcomes_.emplace_back(*inlet.ring, inlet.outcomes_told, label.word(), errand.note);
+  inlet.ring->outcomes.expect_to_write(inlet.outcomes_told++);
 }
 
 // They go together, because a locked instruction would wait for each one's line.
 void Errands::send_outcomes() {
-  for (const Outcome& each : outcomes_) each.inlet->ring->outcomes.expect_to_write(each.position);
   for (const Outcome& each : outcomes_)
-    each.inlet->ring->outcomes.write(each.position, each.label, each.note);
+    each.ring->outcomes.write(each.position, each.label, each.note);
   outcomes_.clear();
 }
 
@@ -145,7 +146,10 @@ bool Errands::serve(const Turn& turn) {
   };
   const OnAbandon on_exit(abandon_running);
   bool worked = parked_.has_readings();
-  parked_.for_each_reading([this](const Errand& errand) { hint(errand); });
+  parked_.for_each_reading([this](const Errand& errand) {
+    prefetch_for_write(errand.receipt);
+    hint(errand);
+  });
   std::size_t hits = sort_out();
   const std::span misses = std::span(misses_).first(ready_.size() - hits);
   // It may have spilled into the next bucket.

@@ -52,13 +52,11 @@ class Errands {
     std::uint64_t outcomes_told = 0;
   };
   struct Outcome {
-    Outcome(Inlet& its_inlet, std::uint64_t its_label, std::uint64_t its_note)
-        : inlet(&its_inlet),
-          position(its_inlet.outcomes_told++),
-          label(its_label),
-          note(its_note) {}
+    Outcome(VisitRing& its_ring, std::uint64_t its_position, std::uint64_t its_label,
+            std::uint64_t its_note)
+        : ring(&its_ring), position(its_position), label(its_label), note(its_note) {}
 
-    const Inlet* inlet;
+    VisitRing* ring;
     std::uint64_t position;
     std::uint64_t label;
     std::uint64_t note;

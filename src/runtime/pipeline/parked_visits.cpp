@@ -20,11 +20,11 @@ constexpr Duration kReliefTime = std::chrono::seconds(1);
 ParkedVisits::ParkedVisits(CoreSpace& space)
     : space_(space), index_(space.heap().engine().store().index) {}
 
-bool ParkedVisits::try_park(Errand& errand) {
+bool ParkedVisits::try_park(const Errand& errand) {
   if (space_.heap().is_inherited()) return true;  // An earlier visitor has forked.
-  if (errand.fetches++ == kMostFetchesOfAVisit) [[unlikely]]
+  if (errand.fetches == kMostFetchesOfAVisit) [[unlikely]]
     return false;
-  unstarted_.push_back(errand);
+  ++unstarted_.emplace_back(errand).fetches;
   return true;
 }
 
@@ -73,7 +73,9 @@ void ParkedVisits::start_fetches(const Turn& turn) {
 
 bool ParkedVisits::exchange(const Turn& turn, std::vector<Errand>& ready) {
   bool replied = own_.exchange(turn);
-  own_.take_ended([&](OwnFetches::Place place) { ready.push_back(by_place_[place]); });
+  own_.take_ended([&](OwnFetches::Place place) {
+    prefetch_for_write(ready.emplace_back(by_place_[place]).receipt);
+  });
   if (!watches_.empty() || is_relieved(turn)) {
     replied |= space_.heap().misses().exchange(turn, lane_for(turn), own_.reader().gather_time());
     collect_watched(ready);

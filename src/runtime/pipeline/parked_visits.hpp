@@ -31,7 +31,7 @@ class ParkedVisits {
 
   /// One with a long key must be claimed, and stays so until `start_fetches`. False if it has
   /// missed so often that it needs the ordinary call, which knows what to wait for or to throw.
-  bool try_park(Errand& errand);
+  bool try_park(const Errand& errand);
   void start_fetches(const Turn& turn);
   /// A stage of a turn: takes in replies, and sends reads. It moves those visits to `ready` whose
   /// objects are worth looking for again. True if a reply came.
