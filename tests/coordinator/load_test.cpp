@@ -91,8 +91,7 @@ TEST_F(Load, AHotServerPassesNoReadsToSecondCopiesOnFlash) {
   policy = {.read_width = 1, .scatter_width = 1, .shard_count = 4};
   start(4);
   open_heaps(100);
-  for (ModelServer& each : servers)
-    each.flash = protocol::FlashReport{.memory_bytes = UINT64_MAX, .spilled_bytes = 1};
+  for (ModelServer& each : servers) each.flash = protocol::FlashReport{.memory_bytes = 1};
   heat(1);
   std::map<HeapId, Shard> before;
   for (const HeapId heap : heaps) before[heap] = record(heap).shards[0];

@@ -38,11 +38,10 @@ std::vector<ShardIndex> shards_read_from(const Heap& heap, const Server& server)
   return shards;
 }
 
-/// A second copy on flash would have to be promoted, and be slow until then. So it takes a move.
+/// A second copy on flash would be slow until it is promoted, and would then take memory that its
+/// server may not have. So such a shard takes a move.
 bool may_swap(Pool& pool, const protocol::Shard& shard) {
-  if (!is_movable(pool, shard)) return false;
-  const auto& flash = pool.roster.at(shard.members.back().server).latest.flash;
-  return !flash || flash->spilled_bytes == 0;
+  return is_movable(pool, shard) && !pool.roster.at(shard.members.back().server).may_spill();
 }
 
 }  // namespace

@@ -16,8 +16,7 @@ Widths Widths::of(const Pool& pool, std::uint32_t asked_read_width) {
   const std::size_t both = pool.policy.read_width + pool.policy.scatter_width;
   const bool has_flash = std::ranges::any_of(pool.roster.servers(), [](const auto& entry) {
     const Server& server = entry.second;
-    return server.up() && server.latest.flash &&
-           server.latest.flash->memory_bytes < server.about.capacity_bytes;
+    return server.up() && server.may_spill();
   });
   if (has_flash) return {both, both, true};
   return {pool.policy.read_width, pool.policy.scatter_width};

@@ -153,6 +153,10 @@ struct Server {
 
   ServerId id() const { return about.server; }
   bool up() const { return liveness == Liveness::kUp; }
+  /// Whether it has flash, and less memory than its capacity.
+  bool may_spill() const {
+    return latest.flash && latest.flash->memory_bytes < about.capacity_bytes;
+  }
   bool has_disk() const { return protocol::has_disk(id()); }
   /// Whether its copies would outlast a stop.
   bool has_working_disk() const { return has_disk() && !latest.disk_failed; }

@@ -41,7 +41,7 @@ bool Spiller::wants_ticks() const {
 
 std::uint64_t Spiller::memory_percent() const {
   const auto refused = std::max<std::int64_t>(holdings_.ledger().refused_bytes(), 0);
-  return (holdings_.store().budget().held_bytes() + refused) * 100 /
+  return (holdings_.store().compacted_bytes() + refused) * 100 /
          flash_.space.options().memory_bytes;
 }
 
@@ -56,11 +56,17 @@ FlashPass::Orders Spiller::orders() const {
 }
 
 bool Spiller::step() {
-  if (!take_step()) return false;
-  if (memory_percent() < kHurriesFrom) return true;
+  const bool worked = take_step();
+  Store& store = holdings_.store();
+  if (store.budget().held_bytes() * 100 < flash_.space.options().memory_bytes * kHurriesFrom)
+    return worked;
+  // Only compaction turns the holes that spilling leaves into room.
+  Lane& lane = store.lane(worker_);
   for (int i = 1; i < kStepsInAHurry; ++i) {
     outputs_.serve_reads();
-    if (!take_step()) break;
+    lane.quiesce();
+    const bool tidied = lane.tidy([this] { outputs_.serve_reads(); });
+    if (!take_step() && !tidied) return worked || i > 1;
   }
   return true;
 }

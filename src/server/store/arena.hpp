@@ -38,6 +38,10 @@ class Arena {
   /// It adds those that must be freed instead to `rest`.
   void recycle(std::span<Slot* const> slots, std::vector<Slot*>& rest);
 
+  /// What compaction could free. For any thread.
+  std::uint64_t spare_bytes() const {
+    return spare_pages_.load(std::memory_order_relaxed) * kPageBytes;
+  }
   bool needs_compaction() const;
   /// The next slot that should move out of the page being emptied, or null. It may be dead already.
   /// It stays readable until the next call.

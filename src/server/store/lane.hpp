@@ -65,6 +65,7 @@ class Lane {
   bool tidy(absl::FunctionRef<void()> between = [] {});
   /// Whether something retired still waits for another lane.
   bool awaits_others() const { return !waiting_.empty(); }
+  std::uint64_t spare_bytes() const { return arena_.spare_bytes(); }
   std::uint64_t moved_bytes() const { return moved_bytes_.load(std::memory_order_relaxed); }
 
  private:

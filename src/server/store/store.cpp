@@ -43,6 +43,12 @@ std::uint64_t Store::total(LaneFlash::Share LaneFlash::* share) const {
   return std::max<std::int64_t>(sum, 0);
 }
 
+std::uint64_t Store::compacted_bytes() const {
+  std::uint64_t bytes = budget_.held_bytes();
+  for (const auto& lane : lanes_) bytes -= std::min(bytes, lane->spare_bytes());
+  return bytes;
+}
+
 TableId Store::new_table_id() {
   const std::lock_guard hold(tables_lock_);
   if (free_ids_.empty()) {

@@ -53,6 +53,8 @@ class Store {
   FlashSpace* flash() const { return flash_.get(); }
   /// The sum over all lanes. Only with flash.
   std::uint64_t total(LaneFlash::Share LaneFlash::* share) const;
+  /// What the budget will hold once compaction has caught up. Spilling leaves holes at first.
+  std::uint64_t compacted_bytes() const;
   Borrowers& borrowers() { return borrowers_; }
 
  private:
