@@ -93,9 +93,9 @@ protocol::FollowPlan make_plan(Arbitrary& arbitrary) {
   plan.keys.set();
   // Values of some size, with each number of pointers.
   const std::uint64_t size = 5 + arbitrary.below(9);
-  for (; plan.rule_count < plan.rules.size(); ++plan.rule_count) {
+  for (protocol::FollowRule& rule : plan.rules) {
     const std::uint64_t chances = ~arbitrary.make<std::uint64_t>() << 8;
-    plan.rules[plan.rule_count] = protocol::FollowRule(chances + (size << 4) + plan.rule_count);
+    rule = protocol::FollowRule(chances + (size << 4) + plan.rule_count++);
   }
   return plan;
 }

@@ -14,6 +14,7 @@
 #include "job/content.hpp"
 #include "job/farheap_store.hpp"
 #include "job/timed_run.hpp"
+#include "job/traffic.hpp"
 #include "job/warm_up.hpp"
 #include "job/zipf.hpp"
 
