@@ -20,7 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 1ms;
-constexpr int kSlicesPerRound = 4;
+// It sends all that is ready before its other work, which helpers can do in shorter steps.
+constexpr int kSlicesPerRound = 32;
 // Work earns this many times its length in polling, up to a limit.
 constexpr int kPollingPerWork = 4;
 constexpr Duration kMaxPolling = 20ms;
@@ -118,7 +119,8 @@ void Background::run() {
     const auto needs_loop = [this] { return !calls_.empty() || streams_.has_long_work(); };
     bool worked = (!is_relieved() || needs_loop()) && try_run_streams();
     for (int slice = 0; slice < kSlicesPerRound && !is_relieved(); ++slice) {
-      worked = streams_.send(StreamRoles::Slice::kLong, thread_number) || worked;
+      if (!streams_.send(StreamRoles::Slice::kLong, thread_number)) break;
+      worked = true;
     }
     worked = run_own_work(start) || worked;
     now = Clock::now();

@@ -149,7 +149,7 @@ bool Engine::sweep_own(std::uint32_t thread, Instant now) {
 bool Engine::run_streams(const Turn& turn) {
   if (is_inherited()) return false;
   if (background_.streams().take_turn(turn)) return true;
-  return turn.is_idle && sending_pressure_.load(std::memory_order_relaxed) >= kIdleThreadsSend &&
+  return turn.is_idle && sending_pressure_.load(std::memory_order_relaxed) >= kIdleKeepersSend &&
          help_to_send();
 }
 
@@ -163,12 +163,13 @@ bool Engine::use_spare_time(Instant now) {
 bool Engine::help(Instant now, Helper helper, Pressure flush_pressure) {
   const Pressure eviction = eviction_pressure_.load(std::memory_order_relaxed);
   const Pressure sending = sending_pressure_.load(std::memory_order_relaxed);
-  if (helper == Helper::kIdle &&
-      std::max({eviction, sending, flush_pressure}) >= kIdleThreadsSend && help_to_send()) {
-    return true;
-  }
+  const bool is_short = eviction >= kRateComesFirst;
+  const bool is_sending_behind = std::max(sending, flush_pressure) >= kIdleHelpersSend;
+  if ((is_short || (helper == Helper::kIdle && is_sending_behind)) && help_to_send()) return true;
   if (!calls_for(eviction, helper)) return false;
-  const bool evicted = evictor_.step(now, evicting(thread_number()));
+  Evictor::Worker worker = evicting(thread_number());
+  worker.is_brief = !is_short;
+  const bool evicted = evictor_.step(now, worker);
   revise_pressure();
   return evicted;
 }

@@ -384,8 +384,9 @@ bool CoreHeap::is_ending() {
 bool CoreHeap::help(Instant now, Helper helper) {
   DirtyPass& pass = barrier_.pass();
   const Pressure flush_pressure = pass.pressure();
-  return engine_->help(now, helper, flush_pressure) ||
-         (calls_for(flush_pressure, helper) && pass.help());
+  // A late flush goes first, since eviction may never be done.
+  return (calls_for(flush_pressure, helper) && pass.help()) ||
+         engine_->help(now, helper, flush_pressure);
 }
 
 void CoreHeap::wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& guard_waits) {

@@ -1,22 +1,14 @@
 #include "runtime/heap/upkeep.hpp"
 
 #include <algorithm>
-#include <array>
-#include <chrono>
 
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/upkeep_share.hpp"
 
 namespace farheap::runtime {
 namespace {
 
-// By pressure: how many times as long as its upkeep took a busy thread then does none.
-// One that only helps the background thread has less to get through.
-using Rests = std::array<int, kFullPressure + 1>;
-constexpr Rests kKeepersRests{6, 3, 2, 1};
-constexpr Rests kHelpersRests{12, 12, 12, 10, 6, 3, 1};
-constexpr Duration kLongestRestFromUpkeep = std::chrono::microseconds(100);
-
-constinit thread_local Instant upkeep_rests_until{};
+constinit thread_local UpkeepShare upkeep_share;
 
 bool keep_partitions(CoreHeap& heap, const Turn& turn) {
   const bool evicted = heap.engine().make_room(turn);
@@ -28,17 +20,21 @@ bool keep_partitions(CoreHeap& heap, const Turn& turn) {
 }  // namespace
 
 bool do_upkeep(CoreHeap& heap, const Turn& turn) {
-  if (!turn.is_idle && turn.now < upkeep_rests_until) return false;
-  const bool is_keepers_work = Roster::last_view().fills_cores;
-  const bool worked = is_keepers_work
-                          ? keep_partitions(heap, turn)
-                          : heap.help(turn.now, turn.is_idle ? Helper::kIdle : Helper::kBusy);
-  if (!worked) return false;
-  const Pressure pressure = std::max(heap.engine().pressure(), heap.barrier().pass().pressure());
-  const Instant end = Clock::now();
-  const Rests& rests = is_keepers_work ? kKeepersRests : kHelpersRests;
-  const Duration rest = rests.at(static_cast<std::size_t>(pressure)) * (end - turn.now);
-  upkeep_rests_until = end + std::min(rest, kLongestRestFromUpkeep);
+  using Role = UpkeepShare::Role;
+  const Role role = Roster::last_view().fills_cores ? Role::kKeeper : Role::kHelper;
+  const auto pressure = [&heap] {
+    return std::max(heap.engine().pressure(), heap.barrier().pass().pressure());
+  };
+  Turn step = turn;
+  const auto take_step = [&] {
+    return role == Role::kKeeper
+               ? keep_partitions(heap, step)
+               : heap.help(step.now, turn.is_idle ? Helper::kIdle : Helper::kBusy);
+  };
+  if (!upkeep_share.begin(turn, role, pressure()) || !take_step()) return false;
+  do {
+    step.now = Clock::now();
+  } while (upkeep_share.goes_on(turn, role, pressure(), step.now) && take_step());
   return true;
 }
 

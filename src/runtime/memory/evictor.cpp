@@ -140,7 +140,10 @@ bool Evictor::step(Instant now, const Worker& worker) {
   }
   const std::unique_lock lock(desk.lock, std::try_to_lock);
   if (!lock || (!desk.sweep && !find_sweep(desk, now, worker))) return false;
-  if (desk.sweep) desk.sweep = advance(desk, std::move(desk.sweep), now);
+  if (desk.sweep) {
+    desk.sweep->is_brief = worker.is_brief;
+    desk.sweep = advance(desk, std::move(desk.sweep), now);
+  }
   desk.left_at = now;
   desk.note_due();
   return true;

@@ -39,6 +39,8 @@ class Evictor {
     /// As for `Log::try_allocate`.
     std::uint32_t home = 0;
     Reach reach = Reach::kAny;
+    /// Queries wait for it, so its steps are half as long.
+    bool is_brief = false;
   };
 
   Evictor(Store& store, const WriteBackRoom& write_back);

@@ -19,8 +19,12 @@ inline constexpr Pressure kBusyThreadsHelp = 3;
 inline constexpr Pressure kBarrierIsLate = 3;
 inline constexpr Pressure kBackgroundJoinsKeepers = 3;
 inline constexpr Pressure kWritesArePaced = 4;
-/// Sending comes in longer pieces than other work, so idle threads take it later.
-inline constexpr Pressure kIdleThreadsSend = 4;
+/// Sending comes in longer pieces than other work. Idle threads take it from the first of these if
+/// keepers fill the cores, and from the second if the background thread has one.
+inline constexpr Pressure kIdleKeepersSend = 4;
+inline constexpr Pressure kIdleHelpersSend = 7;
+/// Room is running out, so helpers do whatever makes it, however long their queries then wait.
+inline constexpr Pressure kRateComesFirst = 5;
 inline constexpr Pressure kFullPressure = 8;
 
 /// A thread that could help, by the pressure at which it does.

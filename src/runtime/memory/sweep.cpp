@@ -75,9 +75,13 @@ bool leaves_ghosts(const Sweep& sweep) {
   return sweep.victim.queue == Queue::kProbation || sweep.victim.queue == Queue::kBorrowed;
 }
 
+std::size_t slice_of(const Sweep& sweep, std::size_t usual) {
+  return sweep.is_brief ? usual / 2 : usual;
+}
+
 std::size_t end_of_slice(const Sweep& sweep, std::size_t first) {
-  const std::size_t most = std::min(first + kEntriesPerSlice, sweep.left.size());
-  for (std::size_t bytes = 0; first < most && bytes < kBytesPerSlice; ++first) {
+  const std::size_t most = std::min(first + slice_of(sweep, kEntriesPerSlice), sweep.left.size());
+  for (std::size_t bytes = 0; first < most && bytes < slice_of(sweep, kBytesPerSlice); ++first) {
     bytes += sweep.left[first].bytes;
   }
   return first;
@@ -184,8 +188,8 @@ bool BlockSweeper::survey(Sweep& sweep) {
 }
 
 [[gnu::flatten]] void BlockSweeper::walk_slice(Sweep& sweep) {
-  const std::size_t most_entries = sweep.left.size() + kEntriesPerSlice;
-  const char* const enough = sweep.walked_to + kBytesPerSlice;
+  const std::size_t most_entries = sweep.left.size() + slice_of(sweep, kEntriesPerSlice);
+  const char* const enough = sweep.walked_to + slice_of(sweep, kBytesPerSlice);
   const Queue queue = sweep.victim.queue;
   const auto salt = static_cast<std::uint64_t>(sweep.started.time_since_epoch().count());
   const auto list = [&](Entry& entry, bool dead, std::size_t bytes) {
@@ -194,6 +198,8 @@ bool BlockSweeper::survey(Sweep& sweep) {
     const std::uint32_t state = entry.state.load(std::memory_order_relaxed);
     KeepRule rule{1};
     if (queue != Queue::kMain) {
+      prefetch_for_write(&entry.state);  // The walk has only shared its line with the writer.
+      store_.dirty.prefetch_if((state & State::kDirty) != 0, entry);
       sweep.seen.add(bytes);
       sweep.seen.used_again += (state & State::kUses) != 0 ? 1 : 0;
       sweep.unused_bytes += is_unused(state) ? bytes : 0;

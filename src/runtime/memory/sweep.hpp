@@ -52,6 +52,8 @@ struct Sweep {
   std::size_t unused_bytes = 0;
   std::size_t hot_bytes = 0;
   bool is_moving = false;
+  /// The next slice is half as long.
+  bool is_brief = false;
   /// The last pass leaves the entries where they are, and only takes the uses for another turn.
   bool is_staying = false;
   /// There was room to save its entries when it began or resumed, so they need not ask again.

@@ -1,0 +1,1 @@
+# What saving costs a query, and a thread's share of upkeep
