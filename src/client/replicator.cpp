@@ -16,7 +16,7 @@ using protocol::ShardIndex;
 
 constexpr std::size_t kWindowBytes = std::size_t{2} << 20;
 /// Each frame costs a send and an answer. This holds one server's usual share of a batch.
-constexpr std::size_t kFrameBytes = std::size_t{256} << 10;
+constexpr std::size_t kFrameBytes = std::size_t{512} << 10;
 constexpr std::size_t kMaxSections = 512;
 /// How long a watermark waits for a write to travel with. It waits longer on a pool that is slow.
 constexpr Duration kWatermarkDelay = 20ms;

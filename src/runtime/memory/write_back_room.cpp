@@ -12,6 +12,11 @@ namespace {
 // When the pool is the limit, each saver's rate follows its share.
 constexpr WriteBackRoom::Bytes kSharePercent = {70, 20, 10};
 constexpr WriteBackRoom::Bytes kSharePercentBesideLateBarrier = {35, 55, 10};
+constexpr std::size_t kBudgetBytesPerAllowedByte = 80;
+// What a budget has beyond a small one goes sooner to the outbox, until batches have their full
+// size.
+constexpr std::size_t kBudgetWithSmallBatches = 128 * kMiB;
+constexpr std::size_t kBudgetBytesPerBatchingByte = 28;
 // A saver may borrow this share of the budget, in steps, while the other share stays free.
 constexpr std::int64_t kBudgetBytesPerBorrowedByte = 64;
 constexpr std::int64_t kBudgetBytesPerUnlentByte = 128;
@@ -47,8 +52,11 @@ WriteBackRoom::WriteBackRoom(Arena& arena, std::function<std::int64_t()> free_by
 }
 
 void WriteBackRoom::follow_limit() {
+  const std::size_t limit = arena_.limit_bytes();
+  const std::size_t for_batches = std::min(
+      (limit - std::min(limit, kBudgetWithSmallBatches)) / kBudgetBytesPerBatchingByte, 10 * kMiB);
   allowance_bytes_ = static_cast<std::int64_t>(
-      std::clamp<std::size_t>(arena_.limit_bytes() / 80, kMiB, 64 * kMiB));
+      std::clamp(std::max(limit / kBudgetBytesPerAllowedByte, for_batches), kMiB, 64 * kMiB));
   settle_charge();
 }
 

@@ -36,7 +36,7 @@ constexpr int kSetbacksWorthRetrying = 32;
 
 std::int64_t batch_bytes_for(const WriteBackRoom& room) {
   return static_cast<std::int64_t>(
-      std::clamp((room.allowance_bytes() - kMiB) / kBatchesInAllowance, 128 * kKiB, kMiB));
+      std::clamp((room.allowance_bytes() - kMiB) / kBatchesInAllowance, 128 * kKiB, 1536 * kKiB));
 }
 
 }  // namespace
