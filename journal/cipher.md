@@ -66,6 +66,14 @@ On an idle Zen 3, the cipher took 25% of the background thread at 12 M/s, and th
 |---|---|
 | A later ipsec-mb, or BoringSSL | Debian 12 has neither with such code, and a user's build would silently lack it. |
 | The kernel's TLS, whose cipher has it | The kernel in use offers no `tls` protocol, and datagrams could not use it. |
-| **250 lines of intrinsics** | Chosen. GCM needs no table, and no branch on a secret, and a test compares it with OpenSSL at every length, and for 3,000 keys. |
+| **280 lines of intrinsics** | Chosen. GCM needs no table, and no branch on a secret, and a test compares it with OpenSSL at every length, and for 3,000 keys. |
 
 It is used only where ipsec-mb would have been, so a build without that still leaves all cryptography to OpenSSL. It also has no shared error code.
+
+| ns to seal on the idle Zen 3, the best of seven loops | 40 B | 200 B | 700 B | 1,400 B | 16 KiB |
+|---|---|---|---|---|---|
+| ipsec-mb | 58 | 117 | 308 | 580 | 3,918 |
+| **Ours** | 63 | 89 | 186 | 305 | 2,091 |
+
+Switched each second in the client alone, in one run of 16 s at 9.8 M/s, it took 2.6 µs off the mean query, and about a ninth off the late ones, give or take a twentieth.
+Sealing a record for two servers, with its gathering, went from about 200 ns to 150. A first version zeroed and copied its last bytes inline, which GCC does by `rep`, and took about 25 ns longer.

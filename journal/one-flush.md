@@ -36,11 +36,7 @@ The longer schedule takes nothing from them, but leaves too little of the second
 
 Pacing by bytes at first did nothing: `--value 2KiB` flushed in 305 to 331 ms at any pace. The task also followed the keepers' rule of a slice every 120 µs for each partition, and eight of those outran it.
 
-## Open: flat out, a flush can pass its second
+## Flat out, a flush passed its second
 
-On a slower idle machine, the main job's longest flushes took 965, 1,041 and 1,075 ms. What follows is from reading the code, and nothing of it was measured.
-
-The new pace is probably not the cause. While keepers fill the cores, the barrier's task takes only neglected parts, and the keepers' rules are those of 0.6.0. But the main job has moved from tasks, whose turns are short, to pipelines, whose turns lengthen with the load.
-A turn's upkeep has fixed bounds: five steps of 16 objects, one slice of 63 KiB, and 40 µs of the event loop. So saving slows as turns lengthen. The task joins in only 100 ms behind the schedule of 680, and then only to copy. What the flush has borrowed must still be sent after that.
-
-To tell which bound it is, time the pass and the wait after it apart. If it is the sending, the background thread could take that back while a barrier is late. A shorter schedule would only move the cost to the p99.
+On a slower idle machine, the main job's longest flushes took 965, 1,041 and 1,075 ms. From reading the code, we blamed the keepers' fixed slices. But the main job leaves the background thread a core, so those never ran.
+[upkeep-share](upkeep-share.md#a-flush-passed-its-second) has the cause and the cure.

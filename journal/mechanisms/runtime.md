@@ -146,7 +146,7 @@ Eviction, saving and sending are *upkeep*. A background thread that shared a cor
 
 ### Pressure
 
-*Pressure* measures how far each kind of upkeep is behind: how little room is free, how late a barrier is, and how full the outbox is. As it rises, idle threads help, then those that have just sent a miss, and at last writes that need new room are paced.
+*Pressure* measures how far each kind of upkeep is behind: how little room is free, how late a barrier is, and how full the outbox is. As it rises, idle threads help, then those that have just sent a miss, and at last writes that need new room are paced. A busy thread gives upkeep [a share of its time](../upkeep-share.md), and takes a late barrier before eviction.
 
 ### Streams
 
