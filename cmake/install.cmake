@@ -58,9 +58,7 @@ if(PROJECT_IS_TOP_LEVEL)
   set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-sysusers")
   # A memory server needs none of these. `farheap cluster up` and linking the library do.
   set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
-      "etcd-server, libabsl-dev, libboost-context-dev, libcsv-dev, libfmt-dev, libisal-dev, libssl-dev"
-      "prometheus-cpp-dev")
-  list(JOIN CPACK_DEBIAN_PACKAGE_RECOMMENDS ", " CPACK_DEBIAN_PACKAGE_RECOMMENDS)
+      "etcd-server, libabsl-dev, libboost-context-dev, libcsv-dev, libfmt-dev, libisal-dev, libssl-dev")
   if(FARHEAP_HAVE_IPSEC_MB)
     string(APPEND CPACK_DEBIAN_PACKAGE_RECOMMENDS ", libipsec-mb-dev")
   endif()

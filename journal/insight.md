@@ -69,12 +69,19 @@ With 100,000 objects of 1,000 bytes among 400,000 of 104, in 32 MiB, 14 runs put
 
 ## The HTTP server
 
-It is prometheus-cpp's, as in the nodes. That has a price inside another's program:
+It was first prometheus-cpp's, as in the nodes ("Serve a program's metrics, trace requests and estimate other budgets"). A node owns its process, and a library does not:
 
-- Every program links it, and the library under it, civetweb, ignores `SIGPIPE` once it starts.
-- Its threads would keep a process alive after `pthread_exit`, so the watcher for the last thread counts them by name.
-- Stopping it would make a close wait for its threads. So a port lasts as long as the process, and a child of `fork()` holds it until it execs or ends.
+| | prometheus-cpp, over civetweb | `PageServer`, chosen |
+|---|---|---|
+| Shared libraries that every program needs, with or without metrics | Five more | None |
+| `SIGPIPE` | Ignored by the whole process and its children | Untouched |
+| The child of a `fork()` | Holds the port, so a restarted parent cannot listen | Has none of its sockets |
+| The port closes | With the process, since stopping would make a close wait for the threads | With its last heap |
+| Threads | Nine, which the watcher for the last thread had to count by name | One |
+| Eight silent clients | Hold every thread for 2 s | Are pushed out |
+
+"Serve a program's metrics without changing its process" replaced it. Restoring the signal's action afterwards would have mended one row alone. The price is about 170 lines, and pages that are not compressed. Prometheus now sees a program with no open heap as down.
 
 ## Traces
 
-A trace belongs to a thread or a task, which holds it weakly, so that a coroutine may end it anywhere. It counts where fetches leave, and hits never look at it. A pipeline's fetch leaves from the key's keeper, in a packet with other requests' keys. Following it would take a pointer in every visit, on the main job's path, so traces leave pipelines out.
+A trace belongs to a thread or a task, which holds it weakly, so that a coroutine may end it anywhere. Tasks' state is reused, so at first a trace that outlived its task counted the next task's reads. It counts where fetches leave, and hits never look at it. A pipeline's fetch leaves from the key's keeper, in a packet with other requests' keys. Following it would take a pointer in every visit, on the main job's path, so traces leave pipelines out.

@@ -62,9 +62,9 @@ struct HeapOptions {
   /// pool's `owner_timeout`. If it was only paused or cut off, it loses its writes since its last
   /// flush. Without this, the heap of a dead machine needs `farheap heap release`.
   std::optional<Milliseconds> replace_silent_owner_after;
-  /// Serves the heap's metrics for Prometheus, at `/metrics` on this IPv4 `HOST:PORT`, with no
-  /// authentication. Heaps may share an address. The port stays open until the process ends, and
-  /// the HTTP library makes the process ignore `SIGPIPE`.
+  /// Serves the heap's metrics for Prometheus, at `/metrics` on this `HOST:PORT`, with no
+  /// authentication. Heaps may share an address. The port has one thread, and closes with the last
+  /// of them. The child of a `fork()` does not inherit it.
   std::string metrics_listen;
   /// For `open_published`: the key under which temporaries are kept, such as a sort's result. Empty
   /// means `key_file`, so a reader with a read-only key has no temporaries without it.

@@ -1,4 +1,4 @@
-// How nodes and programs set up the HTTP server for their metrics.
+// How servers and coordinators set up the HTTP server behind `--metrics-listen`.
 #pragma once
 
 #include <string>
@@ -8,13 +8,10 @@
 
 namespace farheap::transport {
 
-inline constexpr int kMetricsWorkers = 8;
-
 /// For `prometheus::Exposer`. A connection that says nothing holds a thread until its timeout.
 inline std::vector<std::string> metrics_port_options(const Endpoint& endpoint) {
-  return {"listening_ports",    endpoint.to_string(),
-          "num_threads",        std::to_string(kMetricsWorkers),
-          "request_timeout_ms", "2000"};
+  return {
+      "listening_ports", endpoint.to_string(), "num_threads", "8", "request_timeout_ms", "2000"};
 }
 
 /// Why that server may have failed to start, since it does not say.

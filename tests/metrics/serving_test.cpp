@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/file_descriptor.hpp"
+#include "base/fork.hpp"
 #include "cli/shell.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "runtime/api/metrics_ports.hpp"
@@ -38,6 +39,8 @@ namespace {
 
 using Counts = HashMap<std::uint64_t, std::uint64_t>;
 
+constexpr std::string_view kRequest = "GET /metrics HTTP/1.0\r\n\r\n";
+
 class ServingTest : public PoolTest {
  protected:
   cluster::ClusterOptions pool_options() const override { return {.metrics = true}; }
@@ -45,12 +48,16 @@ class ServingTest : public PoolTest {
   HeapOptions options(std::size_t budget_bytes = 64 * kMiB) const {
     return {.runtime = Runtime({budget_bytes}), .metrics_listen = port.address()};
   }
-  std::string scrape() const {
+  /// Empty if nothing listens.
+  FileDescriptor ask(std::string_view request) const {
     const transport::Endpoint endpoint = transport::Endpoint::parse(port.address());
-    const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    EXPECT_EQ(::connect(socket.get(), endpoint.address(), endpoint.address_length()), 0);
-    const std::string_view request = "GET /metrics HTTP/1.0\r\n\r\n";
+    FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (::connect(socket.get(), endpoint.address(), endpoint.address_length()) != 0) return {};
     EXPECT_EQ(::write(socket.get(), request.data(), request.size()), std::ssize(request));
+    return socket;
+  }
+  std::string scrape(std::string_view request = kRequest) const {
+    const FileDescriptor socket = ask(request);
     std::string reply;
     std::array<char, 4096> buffer{};
     for (ssize_t bytes = 0; (bytes = ::read(socket.get(), buffer.data(), buffer.size())) > 0;)
@@ -234,6 +241,53 @@ TEST_F(ServingTest, ABadAddressIsRefusedBeforeTheHeapIsTakenOver) {
   owner.close();
 }
 
+TEST_F(ServingTest, LeavesSigpipeAloneAndOutlivesClientsThatMisbehave) {
+  const auto before = std::signal(SIGPIPE, SIG_DFL);
+  const Heap heap = Heap::open("test", options());
+  std::vector<FileDescriptor> silent(30);
+  for (FileDescriptor& socket : silent) socket = ask("GET /met");
+  for (int i = 0; i < 30; ++i) ask(kRequest);  // Each leaves before its answer.
+  EXPECT_THAT(scrape("GET /other HTTP/1.1\r\n\r\n"), HasSubstr("only GET /metrics"));
+  EXPECT_EQ(value(scrape(), "program_budget_bytes"), 64 * kMiB);
+  EXPECT_EQ(std::signal(SIGPIPE, before), SIG_DFL);
+}
+
+TEST_F(ServingTest, ThePortClosesWithItsLastHeapAndOpensWithTheNext) {
+  HeapOptions existing = options();
+  existing.create = false;
+  EXPECT_THROW(Heap::open("missing", existing), NotFound);
+  EXPECT_FALSE(ask(""));
+  for (int round = 0; round < 2; ++round) {
+    Heap first = Heap::open("first", options());
+    Heap second = Heap::open("second", options());
+    const FileDescriptor silent = ask("");
+    first.close();
+    EXPECT_THAT(scrape(), HasSubstr("second"));
+    second.destroy();
+    EXPECT_FALSE(ask(""));
+  }
+}
+
+TEST_F(ServingTest, AChildDoesNotHoldThePort) {
+  const Heap heap = Heap::open("test", options());
+  const auto listens = [] {
+    for (int fd = 0; fd < 1024; ++fd) {
+      int accepts = 0;
+      socklen_t length = sizeof accepts;
+      if (getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &accepts, &length) == 0 && accepts != 0)
+        return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(listens());
+  const pid_t child = fork();
+  if (child == 0) _exit(listens() ? 1 : 0);
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_THAT(scrape(), HasSubstr("test"));
+}
+
 TEST_F(ServingTest, NumbersDoNotFollowTheLocale) {
   struct Commas final : std::numpunct<char> {
     char do_decimal_point() const override { return ','; }
@@ -255,7 +309,8 @@ TEST(MetricsPortTest, DoesNotKeepAProcessFromEndingWithItsLastThread) {
   pid_t child = 0;
   on_new_thread([&] {
     child = fork();
-    if (child == 0) runtime::open_metrics_port(port.address());
+    if (child == 0)
+      per_process<std::shared_ptr<void>>() = runtime::open_metrics_port(port.address());
   });
   ASSERT_GT(child, 0);
   int status = -1;

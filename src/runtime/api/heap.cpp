@@ -203,12 +203,13 @@ bool stays_under_write_guard(const CoreHeap& heap) {
                                       [&] { return !heap.has_write_guard(); });
 }
 
-void start_using(const std::shared_ptr<CoreHeap>& opened, runtime::MetricsPort* port) {
+void start_using(const std::shared_ptr<CoreHeap>& opened,
+                 std::shared_ptr<runtime::MetricsPort> port) {
   try {
     if (port != nullptr) opened->meters().count_pointer_types();
     opened->catalog().start();
     runtime::register_objects(opened->catalog().objects());
-    if (port != nullptr) runtime::serve_metrics(*port, opened);
+    if (port != nullptr) runtime::serve_metrics(std::move(port), *opened);
   } catch (...) {
     opened->close(CoreHeap::Ending::kKeep);
     throw;
@@ -221,7 +222,7 @@ std::shared_ptr<CoreHeap> open_to_read(const std::shared_ptr<runtime::Engine>& e
                                        std::string_view name, const HeapOptions& options,
                                        protocol::HeapId other_than) {
   const Uncancellable uncancellable;
-  runtime::MetricsPort* const port = runtime::open_metrics_port(options.metrics_listen);
+  auto port = runtime::open_metrics_port(options.metrics_listen);
   auto reading = std::make_unique<runtime::Reading>(options);
   auto opened = make_shared_in_process<CoreHeap>(engine, name, reading->options(),
                                                  &runtime::Catalog::make, other_than);
@@ -231,7 +232,7 @@ std::shared_ptr<CoreHeap> open_to_read(const std::shared_ptr<runtime::Engine>& e
       std::make_exception_ptr(UsageError(fmt::format(
           "heap \"{}\" is published, and can only be read; publish a new version instead", name))));
   opened->gate().set_stage(HeapGate::Keeper::kReadOnly, HeapGate::Stage::kSealed);
-  start_using(opened, port);
+  start_using(opened, std::move(port));
   return opened;
 }
 
@@ -284,10 +285,10 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
   const Duration interval = client::checked_duration("flush_interval", options.flush_interval);
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
   // First, so that a bad address takes the heap from nobody.
-  runtime::MetricsPort* const port = runtime::open_metrics_port(options.metrics_listen);
+  auto port = runtime::open_metrics_port(options.metrics_listen);
   auto opened =
       make_shared_in_process<CoreHeap>(runtime.engine(), name, options, &runtime::Catalog::make);
-  start_using(opened, port);
+  start_using(opened, std::move(port));
   runtime::hand_over_when_asked(*opened);
   if (interval != Duration::zero()) runtime::flush_at_interval(*opened, interval);
   if (opened->session().was_handed_over())

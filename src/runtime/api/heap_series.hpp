@@ -2,9 +2,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <prometheus/metric_family.h>
 
-#include <memory>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,16 +14,18 @@ namespace farheap::runtime {
 
 class CoreHeap;
 
+/// Each metric's lines in Prometheus's text format, which wants them together.
+using MetricFamilies = std::map<std::string, std::string>;
+
 class HeapSeries {
  public:
-  explicit HeapSeries(const std::shared_ptr<CoreHeap>& heap);
+  explicit HeapSeries(CoreHeap& heap) : heap_(heap) {}
 
-  /// Null once the heap has closed.
-  std::shared_ptr<CoreHeap> heap() const;
-  void add_to(std::vector<prometheus::MetricFamily>& families);
+  const CoreHeap& heap() const { return heap_; }
+  void add_to(MetricFamilies& families);
 
  private:
-  std::weak_ptr<CoreHeap> heap_;
+  CoreHeap& heap_;
   /// Each row's counters at the last scrape.
   absl::flat_hash_map<std::string, std::vector<double>> shown_;
   /// The miss ratios are of the accesses since the first. The second takes its place each minute.

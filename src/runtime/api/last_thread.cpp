@@ -15,7 +15,7 @@
 #include "base/plain_text.hpp"
 #include "base/uncancellable.hpp"
 #include "runtime/api/last_thread.hpp"
-#include "runtime/api/metrics_ports.hpp"
+#include "runtime/api/page_server.hpp"
 #include "runtime/background.hpp"
 
 namespace farheap::runtime {
@@ -27,7 +27,7 @@ constinit pthread_key_t first_thread_key{};
 bool is_only_the_watcher_left() {
   constexpr int kFirstAndWatcher = 2;
   const Background::Census before = Background::census();
-  const int serving = count_metrics_threads();
+  const Background::Census serving = PageServer::census();
   std::istringstream status = plain_stream(read_text("/proc/self/status"));
   bool has_first_ended = false;
   int threads = 0;
@@ -35,8 +35,8 @@ bool is_only_the_watcher_left() {
     if (line.starts_with("State:\tZ")) has_first_ended = true;
     if (line.starts_with("Threads:\t")) plain_stream(line.substr(line.find('\t'))) >> threads;
   }
-  return has_first_ended && Background::census() == before &&
-         threads == kFirstAndWatcher + before.running() + serving;
+  return has_first_ended && Background::census() == before && PageServer::census() == serving &&
+         threads == kFirstAndWatcher + before.running() + serving.running();
 }
 
 void exit_after_others(sigset_t programs_mask) {

@@ -1,7 +1,4 @@
-// The HTTP servers behind `HeapOptions::metrics_listen`. Thread-safe.
-//
-// A port stays open until the process ends, so that Prometheus does not take a closed heap for a
-// dead program, and no close waits for a scrape.
+// The ports behind `HeapOptions::metrics_listen`. Thread-safe.
 #pragma once
 
 #include <memory>
@@ -10,13 +7,12 @@
 namespace farheap::runtime {
 
 class CoreHeap;
+/// One heap's share in a port, which is open for as long as any exists.
 class MetricsPort;
 
 /// Null for an empty address. Throws `InvalidArgument` if it cannot listen there.
-MetricsPort* open_metrics_port(const std::string& address);
-/// Until the heap closes, or is opened again.
-void serve_metrics(MetricsPort& port, const std::shared_ptr<CoreHeap>& heap);
-/// Never more than there are, and all of them once they have started.
-int count_metrics_threads();
+std::shared_ptr<MetricsPort> open_metrics_port(const std::string& address);
+/// Until the heap closes, or is opened again. The heap keeps the share.
+void serve_metrics(std::shared_ptr<MetricsPort> port, CoreHeap& heap);
 
 }  // namespace farheap::runtime

@@ -120,6 +120,7 @@ void CoreHeap::close(Ending ending) {
   }
   gate().seal_for_good();
   foreign_pointers_.leave();
+  meters_.stop_serving();
   revoke_abandoned(AbandonedPins::Kind::kAll);
   Background& background = engine_->background();
   std::vector<protocol::ContainerId> temporaries;
