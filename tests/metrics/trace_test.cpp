@@ -68,6 +68,20 @@ TEST_F(TraceTest, EachTaskAndThreadCountsOnlyItsOwn) {
   EXPECT_EQ(outside.total().round_trips, 0U);
 }
 
+TEST_F(TraceTest, OneThatOutlivesItsTaskCountsNoLaterTask) {
+  const Numbers map = far_map("map");
+  std::unique_ptr<Trace> trace;
+  TaskGroup tasks;
+  tasks.spawn([&] {
+    trace = std::make_unique<Trace>();
+    map.get(0);
+  });
+  tasks.wait();
+  tasks.spawn([&] { map.get(1); });
+  tasks.wait();
+  EXPECT_EQ(trace->total().round_trips, 1U);
+}
+
 TEST_F(TraceTest, TheyNestAndMayEndInAnyOrderAndOnAnyThread) {
   const Numbers map = far_map("map");
   auto first = std::make_unique<Trace>();

@@ -228,8 +228,11 @@ void Scheduler::run(Task& task) {
   std::swap(unheard_scopes, task.unheard_scopes);
   running_ = task.outer;
   running_caller = outer_pins;
-  // Guards that the task has handed on are not those of the next one.
-  if (task.group == nullptr && !task.pins->is_unused()) [[unlikely]]
+  if (task.group != nullptr) return;
+  // Traces and guards that the task has handed on are not those of the next one.
+  if (task.pins->traces().any()) [[unlikely]]
+    task.pins->traces() = {};
+  if (!task.pins->is_unused()) [[unlikely]]
     PinTable::leave(std::exchange(task.pins, PinTable::make(own_pins_->thread())));
 }
 
