@@ -817,6 +817,18 @@ TEST_F(DirectReaderTest, AReplyIsNotLateForItsThreadsAbsence) {
   EXPECT_EQ(own.answered_reads, 1U);
 }
 
+TEST_F(DirectReaderTest, ALookBetweenExchangesWaitsForTheFastestTripAndSendsNothing) {
+  read_through(direct);
+  send_read(direct);
+  while (first.reads != 2) first.serve();
+  Read& unsent = make_read();
+  direct.enqueue(unsent);
+  EXPECT_FALSE(direct.take_due_replies(now + kTrip - 1us));
+  EXPECT_TRUE(direct.take_due_replies(now + kTrip));
+  EXPECT_EQ(own.answered_reads, 2U);
+  EXPECT_EQ(reader.stats().requests, 2U);
+}
+
 TEST_F(DirectReaderTest, ASilentServerMakesFewReadsLateAndIsUsedAgainOnceItAnswers) {
   direct.aim_at(2, 0);
   for (int i = 0; i < 2000; ++i) {

@@ -90,7 +90,7 @@ void DirectLink::plan_looks(Instant not_before) {
   }
   if (!has_late) forget_at_ = Instant::max();
   receive_at_ = busy_receive_at_ = has_late ? not_before : Instant::max();
-  late_at_ = Instant::max();
+  reply_due_at_ = late_at_ = Instant::max();
   if (reads == 0) return;
   // A reply takes about a nanosecond for each byte ahead of it.
   late_at_ = oldest + std::min(patience_for(round_trip_), owner_.longest_wait()) +
@@ -98,6 +98,7 @@ void DirectLink::plan_looks(Instant not_before) {
   if (has_late) return;
   receive_at_ = oldest + earliest_trip(fastest_trip_);
   busy_receive_at_ = std::max(receive_at_, not_before);
+  reply_due_at_ = std::max(busy_receive_at_, oldest + fastest_trip_);
 }
 
 bool DirectLink::may_have_several_replies(Instant now) const {

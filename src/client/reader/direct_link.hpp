@@ -51,6 +51,8 @@ class alignas(kCacheLineBytes) DirectLink {
   bool receive(Instant now, bool is_busy, DirectSink& sink) {
     return now >= (is_busy ? busy_receive_at_ : receive_at_) && look(now, sink);
   }
+  /// Whether a look would probably find a reply.
+  bool is_reply_due(Instant now) const { return now >= reply_due_at_; }
   /// True if it sent anything.
   bool send_due(Instant now, Duration gather_time);
   /// Drops its reads, with no call of the sink.
@@ -97,6 +99,7 @@ class alignas(kCacheLineBytes) DirectLink {
   bool has_been_late_ = false;
   std::uint32_t mean_item_bytes_;
 
+  Instant reply_due_at_ = Instant::max();
   Instant late_at_ = Instant::max();
   Instant forget_at_ = Instant::max();
   Instant avoided_until_;

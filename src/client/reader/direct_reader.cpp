@@ -100,6 +100,13 @@ bool DirectReader::exchange(Instant now, bool is_idle) {
   return answered;
 }
 
+bool DirectReader::take_due_replies(Instant now) {
+  bool answered = false;
+  for (DirectLink* link : active_)
+    answered |= link->is_reply_due(now) && link->receive(now, true, sink_);
+  return answered;
+}
+
 void DirectReader::give_back_unused(Instant now) {
   tidy_at_ = now + kBorrowingGap;
   std::erase_if(links_, [&](const Borrowed& each) {

@@ -41,6 +41,8 @@ class DirectReader {
   void send_early();
   /// A stage of a turn. True if the sink was called.
   bool exchange(Instant now, bool is_idle);
+  /// For another point of the turn. It looks only where it will probably find something.
+  bool take_due_replies(Instant now);
   /// Turns lengthen as their thread runs short of time, and only then are packets worth a long
   /// wait.
   Duration gather_time() const;

@@ -56,6 +56,7 @@ class OwnFetches final : private client::DirectSink {
   Started try_start(std::string_view key, std::uint64_t hash, bool may_pass, Instant now);
   /// A stage of a turn: takes in replies, and sends. True if any fetch has moved on.
   bool exchange(const Turn& turn) { return direct_.exchange(turn.now, turn.is_idle); }
+  bool take_due_replies() { return direct_.take_due_replies(Clock::now()); }
   const client::DirectReader& reader() const { return direct_; }
   std::size_t places() const { return fetches_.size(); }
 

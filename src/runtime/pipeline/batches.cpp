@@ -151,8 +151,14 @@ bool Batches::take_turn() {
   Turn turn = attend();
   turn_began_ = turn.now;
   dispatch();
+  // A reply's visits are older than any that are still to be collected.
+  bool worked = errands_.take_due_replies();
+  if (worked) {
+    errands_.serve(turn);
+    errands_.expect_more();
+  }
   errands_.collect();
-  bool worked = errands_.serve(turn);
+  worked |= errands_.serve(turn);
   if (worked) {
     was_idle_ = false;
     turn = attend();

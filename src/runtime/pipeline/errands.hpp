@@ -39,6 +39,7 @@ class Errands {
   void collect();
   /// Sends reads, and takes up the visits whose fetches have ended. True if a reply came.
   bool exchange(const Turn& turn) { return parked_.exchange(turn, ready_); }
+  bool take_due_replies() { return parked_.take_due_replies(ready_); }
   /// Runs all that it can, and starts the fetches of the rest. True if it did either.
   bool serve(const Turn& turn);
   /// Starts to load what the next `collect` will read.

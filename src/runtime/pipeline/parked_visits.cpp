@@ -73,14 +73,24 @@ void ParkedVisits::start_fetches(const Turn& turn) {
 
 bool ParkedVisits::exchange(const Turn& turn, std::vector<Errand>& ready) {
   bool replied = own_.exchange(turn);
-  own_.take_ended([&](OwnFetches::Place place) {
-    prefetch_for_write(ready.emplace_back(by_place_[place]).receipt);
-  });
+  collect_ended(ready);
   if (!watches_.empty() || is_relieved(turn)) {
     replied |= space_.heap().misses().exchange(turn, lane_for(turn), own_.reader().gather_time());
     collect_watched(ready);
   }
   return replied;
+}
+
+bool ParkedVisits::take_due_replies(std::vector<Errand>& ready) {
+  if (!own_.take_due_replies()) return false;
+  collect_ended(ready);
+  return true;
+}
+
+void ParkedVisits::collect_ended(std::vector<Errand>& ready) {
+  own_.take_ended([&](OwnFetches::Place place) {
+    prefetch_for_write(ready.emplace_back(by_place_[place]).receipt);
+  });
 }
 
 void ParkedVisits::collect_watched(std::vector<Errand>& ready) {

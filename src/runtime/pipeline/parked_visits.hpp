@@ -36,6 +36,8 @@ class ParkedVisits {
   /// A stage of a turn: takes in replies, and sends reads. It moves those visits to `ready` whose
   /// objects are worth looking for again. True if a reply came.
   bool exchange(const Turn& turn, std::vector<Errand>& ready);
+  /// The same for replies that are due, with no sending.
+  bool take_due_replies(std::vector<Errand>& ready);
 
   bool has_readings() const { return !own_.at_hand().empty(); }
   void for_each_reading(auto each) const {
@@ -54,6 +56,7 @@ class ParkedVisits {
   client::LaneIndex lane_for(const Turn& turn) const {
     return is_relieved(turn) ? client::kept_lane_of(turn.thread_number) : client::kCommonLane;
   }
+  void collect_ended(std::vector<Errand>& ready);
   void collect_watched(std::vector<Errand>& ready);
 
   CoreSpace& space_;
