@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestRest = 100us;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kLongestAvoidance = 2ms;
-constexpr std::size_t kReadsWorthSending = 12;
 constexpr std::size_t kDirectAnswersAtOnce = 32;
 
 }  // namespace
@@ -41,8 +40,7 @@ bool DirectLink::send_due(Instant now, Duration gather_time) {
     return queued_.size() >= std::min(kFullRequestReads, most_in_a_request(mean_item_bytes_));
   };
   if (queued_.empty() || in_flight_ == window_ ||
-      (now < last_sent_ + gather_time_at(busy_percent_, gather_time) && !is_full() &&
-       queued_.size() < kReadsWorthSending)) {
+      (now < last_sent_ + gather_time_at(busy_percent_, gather_time) && !is_full())) {
     return false;
   }
   do {

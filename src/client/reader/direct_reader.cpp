@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestUsualTurn = 50us;
 constexpr Duration kTurnMemory = 250us;
-constexpr Duration kShortestGather = 64us;
-constexpr Duration kLongestGather = 64us;
+constexpr Duration kShortestGather = 20us;
+constexpr Duration kLongestGather = 36us;
 
 constexpr Duration kBorrowingGap = 20ms;
 constexpr Duration kLongestDisuse = 1s;
@@ -75,7 +75,6 @@ void DirectReader::send_early() {
   const Duration gather = present_gather_time();
   const Instant now = Clock::now();
   for (DirectLink* link : active_) send_due(*link, now, gather - (gather / 4));
-  has_just_weighed_sending_ = true;
 }
 
 bool DirectReader::exchange(Instant now, bool is_idle) {
@@ -85,14 +84,12 @@ bool DirectReader::exchange(Instant now, bool is_idle) {
   const Duration gather = present_gather_time();
   bool answered = false;
   bool has_dozers = false;
-  // No read has come since send_early(), so waiting for the next turn's costs little.
-  const bool may_send = !std::exchange(has_just_weighed_sending_, false);
   for (DirectLink* link : active_) {
     if (link->receive(now, !is_idle, sink_)) {
       answered = true;
       now = Clock::now();
     }
-    if (may_send) send_due(*link, now, gather);
+    send_due(*link, now, gather);
     has_dozers |= link != last_.link && !link->has_work();
   }
   if (has_dozers) {

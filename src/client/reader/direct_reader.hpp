@@ -79,7 +79,6 @@ class DirectReader {
   /// The mean length of the turn that is under way at a random moment.
   Duration mean_turn_{};
   Duration idle_since_send_{};
-  bool has_just_weighed_sending_ = false;
   Instant last_sent_;
   Duration mean_gap_ = kLongGap;
   Instant borrow_at_;
