@@ -1,0 +1,65 @@
+# The misses of tasks, and which lanes to keep
+
+## The problem
+
+Tasks gained little from [the rework](faster-core-0.7.md), and were to make 1.25 times the rate of 0.6.0. Their misses still cross threads, and the reader has three kinds of lane besides its direct links.
+`dependent-batches` missed the budget at 2 M/s.
+
+**Tasks got no faster flat out, and no kind of lane could go.** Dependent batches got 21 µs quicker.
+
+Figures are from a shared Zen 5 virtual machine, or where it says so from a Zen 3 whose host was crowded. Variants were switched every 17 ms in one run, by the laboratory of [late-queries](late-queries.md). About 1.5% is noise.
+
+## Where the time goes
+
+Seven threads of tasks flat out, at 16.8 M/s. In percent of all eight cores, of which the background thread has 12.5:
+
+| | % |
+|---|---|
+| The benchmark, with its stalls on values and on its own array | 20 |
+| Pins, old values and dirty marks, of which 2 are spins on hot keys | 21 |
+| Finding a batch's keys. Seven are stalls on page walks and buckets. | 11 |
+| Starting, queueing, installing and awaiting fetches | 11 |
+| Rounds, pulses, fibers and the clock | 7 |
+| The kernel, on all cores | 10 |
+
+So a miss that shared nothing could save at most a tenth, and 17% was wanted. A task's thread cannot have one anyway. It misses on all four servers, so its own sockets would carry 55,000 requests a second even at the longest gathering, which is two fifths of its time.
+
+## What each kind of lane earns
+
+| Without | Costs | Commit |
+|---|---|---|
+| Kept lanes: busy tasks use the common lane | About 15% flat out | "Send the reads of busy tasks on the common lane" |
+| Relief: a lone busy thread makes its own system calls | 31% flat out in a pipeline, and 30% with tasks. At 1.5 M/s a pipeline's query is 13 µs quicker, and a task's 10 µs slower. | "Let a lone busy thread make its own system calls" |
+| Private lanes | 21 µs of a dependent query, as below, and [a tenth for plain threads](miss-latency.md#plain-threads-private-lanes) | |
+
+"Remove three trials that lost" removes both. What could be simpler was the fetcher. It now only starts fetches and installs answers, and `Misses` has the callers' side: lanes, pace, turns and waits.
+
+## Few misses should not gather
+
+A thread over 30% busy gathered its reads, which sends them by way of a keeper, to the four preferred servers. With dependent batches at 2 M/s that saved almost no packets. It kept those servers about 60% busy, which lengthens gathering again, and each of a query's rounds paid.
+
+| Change in a query's mean, µs | `dependent-batches@2e6` | `tasks@2e6` | `@3e6` | `@4e6` |
+|---|---|---|---|---|
+| Gathering from 60% busy, on the Zen 3 | −2, −9, −14 | | | +2, +3, 0 |
+| From 75%, on the Zen 3 | −15, −24, −24 | | | +13, +15, +13 |
+| **From 75% under 70 misses a millisecond, and from 30% over 90** | **−21** | 0 | +2 | +1 |
+
+A higher level alone swings between the two ways, since gathering lowers the busy share that it goes by. The rate of misses is the same either way. With the last row, 0.69% of dependent queries were over 200 µs, against 2.15%.
+
+A tenth of those queries make four trips. On the Zen 3 a trip takes 38 µs with no queue, so their p99 is near the budget whatever the library does.
+
+IDLE
+
+## What gained nothing flat out
+
+| Tried | Zen 5, % | Zen 3, three runs |
+|---|---|---|
+| Two threads serve all four sockets, in place of four | +1, and 6 µs more for a query | −4, −4, −1 |
+| One does | −15 | |
+| Gathering for up to 64 µs; for 36 | −1 | −5, −7, −1 for 36 |
+| A keeper's turn every 32 µs, in place of 16 | +1 | +1, −2, +1 |
+| Loading every ready task's objects before running any | 0 | |
+| No look at the clock between tasks | 0 | |
+| No loading of an inbox ahead of its use | 0 | −2, −1, −3 |
+
+These were a line or two each, and were not committed. What is left is to spare a one-hit object its entry, which gained [6% in pipelines](own-fetches.md). A guard needs an entry to point into, so that was not built.
