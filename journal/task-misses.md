@@ -48,7 +48,18 @@ A higher level alone swings between the two ways, since gathering lowers the bus
 
 A tenth of those queries make four trips. On the Zen 3 a trip takes 38 µs with no queue, so their p99 is near the budget whatever the library does.
 
-IDLE
+## On an idle machine
+
+A Zen 3, for 7 s a rate, with the cheaper requests of the same release. Each figure is one run. Every answer was checked, but not every key at the end.
+
+| | | Bad seconds |
+|---|---|---|
+| `tasks@max`, M/s | 13.4, 12.4, 15.0 | |
+| `tasks@9e6`, p99 in µs | 198, 187, 150 | 3, 1, 0 |
+| `dependent-batches@2e6` | 206, 225, 175 | 3, 7, 0 |
+| `plain-threads@2e6` | 132, 131, 105 | 0, 0, 0 |
+
+So plain threads hold, and the other two held only in the run on the fastest host.
 
 ## What gained nothing flat out
 

@@ -4,6 +4,8 @@
 
 `main-job --cores 2 --rate 2e6` missed its budget. It ran one query thread, and the background thread made that thread's system calls and did all upkeep.
 
+**It is still missed on an idle Zen 3, with a p99 of 206 to 291 µs.** A Zen 5 has 164 at 2.2 M/s.
+
 Unless it says otherwise, a figure is from a shared Zen 5 virtual machine, with half of the data and half of the cap. The laboratory of [late-queries](late-queries.md) recorded the causes and switched the variants.
 
 ## The floor
@@ -37,7 +39,17 @@ As on eight cores, stalls start the trouble, and late queries are slow at every 
 | A keeper with several servers gathers twice as long, and idles twice as long before it sends early | | Tried as 1.5 and 3 times: 84 to 141, with a median of 87 |
 | The last two together, as two programs in turn at 2.2 M/s: the median second's p99, µs | 273, 250 | 215, 208 |
 
-IDLE
+## On an idle machine
+
+The full job on a Zen 3, for 20 s at 2 M/s, with the cheaper requests and turns of the same release. Every answer was checked, but not every key at the end. The old way was not run beside it.
+
+| Median, µs | p99, µs | Bad seconds | The best second's p99, µs |
+|---|---|---|---|
+| 85, 76, 72 | 291, 228, 206 | 19, 14, 8 | 195, 182, 175 |
+
+An earlier series tried the variants there while the host was crowded. Two keepers could barely make 2 M/s, and one made 1.65, so it told only what happens in overload.
+
+About a tenth more capacity is probably needed. Requests are the largest part, and two keepers still hand half of their visits to each other.
 
 ## What failed
 
@@ -48,7 +60,8 @@ IDLE
 | Slices of 24 KiB for writes, in place of 63; sending on both links together; no `sched_yield` when idle; fewer looks; a later take-back | Nothing |
 | Looking for a reply later; also looking before the first visits | 7 and 8 µs more for a query |
 | A heap of width 2, on four servers | A median of 65 µs against 79, and the same p99. The full job's data does not fit on two of its servers. |
-VARIANTS
+| After the changes above, by whole seconds, six each: the background thread wakes every 20 ms; a keeper idles for 4 or 20 µs before an early send; it rests after upkeep even when idle | The median second's p99 was 146; 145 and 149; 150, against 150 |
+| One piece of upkeep in idle turns only | 166, against 150 |
 
 **A cliff.** Once keepers fall behind with upkeep, the background thread joins in, and can do so only by taking a keeper's core. It then ran for 25 to 30% of a core in pieces of 40 µs, and each piece was a stall for every query.
 Both rules that rationed upkeep fell off that cliff. Otherwise it wakes 330 times a second, for 32 µs.
@@ -56,4 +69,5 @@ Both rules that rationed upkeep fell off that cliff. Otherwise it wakes 330 time
 ## Wrong guesses
 
 - That a core for upkeep protects the queries, as it does on eight cores. Upkeep needs only two fifths of that core, and the rest went on a dearer path for misses.
+- That the background thread's 330 wake-ups a second would matter beside the machine's own stalls.
 - That a gain in slots of 17 ms is a gain. Whatever puts work off must be switched by whole seconds.
