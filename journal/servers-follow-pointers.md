@@ -45,7 +45,8 @@ At 1.2 M/s the chains have a p99 of 130 µs. **A width of 1 is not the default.*
 `--read-width=1`, so no code was removed. Three servers were used, with no rebalancing, because one of eight has no room for the heap. So that row also has fewer workers for writes.
 
 **The main job's figures leave a doubt.** It runs none of this code, but for a test of one flag. Yet in five pairs it made 17.8, 13.4, 20.2, 18.7 and 19.9 M/s, against 17.0, 18.0, 20.4, 20.6 and 23.4 before.
-Its p99 at 10 M/s was 233, 181 and 212 µs, against 179, 133 and 167. No cause was found, and none of this has been timed on an idle machine.
+Its p99 at 10 M/s was 233, 181 and 212 µs, against 179, 133 and 167. Four more pairs, of a later build and its parent, gave 18.0, 18.8, 19.1 and 17.7 against 17.6, 20.0, 19.8 and 20.1.
+No cause was found, and none of this has been timed on an idle machine.
 
 An ID is chosen to hash to the wanted shard. Each shard goes up through the same page of 1,024 IDs, and the page turns when three quarters are used. A shard that is a page ahead gets no more, so a million
 pointers to one object cannot fill a server. An object that points to one of its thread's last 16 keeps the old order, which streams.

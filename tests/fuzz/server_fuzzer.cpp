@@ -39,12 +39,16 @@ protocol::RecordUpdate first_record() {
            .servers = {{1, "one"}, {2, "two"}}}};
 }
 
-// There are few, so that pointers mostly lead to objects, and often in a circle.
-ObjectId linked_object(Arbitrary& arbitrary) { return {kHeap, 1 + arbitrary.below(48)}; }
+// There are few, so that pointers often lead in a circle.
+constexpr std::uint64_t kLinkedObjects = 12;
+
+ObjectId linked_object(Arbitrary& arbitrary) {
+  return {kHeap, 1 + arbitrary.below(kLinkedObjects + 1)};
+}
 
 std::string pointers_to_linked_objects(Arbitrary& arbitrary) {
   std::string value;
-  for (std::size_t count = arbitrary.below(18); count > 0; --count) {
+  for (std::size_t count = 1 + arbitrary.below(17); count > 0; --count) {
     const ObjectId id = linked_object(arbitrary);
     value.append(ObjectId{0, id.heap}.key()).append(id.key()).append(arbitrary.below(400), 'x');
   }
@@ -55,14 +59,8 @@ std::string pointers_to_linked_objects(Arbitrary& arbitrary) {
 std::string_view make_records(Arbitrary& arbitrary) {
   std::string records;
   for (std::size_t count = arbitrary.below(8); count > 0; --count) {
-    auto object = arbitrary.make<protocol::StoredObject>();
+    const auto object = arbitrary.make<protocol::StoredObject>();
     std::string value(object.erased ? "" : object.value);
-    const ObjectId linked = linked_object(arbitrary);
-    if (arbitrary.below(3) == 2) {
-      object.container = 1;
-      object.key = linked.key();
-      if (!object.erased) value = pointers_to_linked_objects(arbitrary);
-    }
     if (!object.erased && arbitrary.below(8) == 7) value.resize(arbitrary.below(300 * kKiB));
     const protocol::WriteRecord record{
         object.container,
@@ -88,6 +86,22 @@ protocol::DataRequest make_request(Arbitrary& arbitrary) {
   return request;
 }
 
+void store_linked_objects(server::Replica& replica, Arbitrary& arbitrary) {
+  std::array<std::string, 2> records;
+  for (ObjectId id{kHeap, 1}; id.number <= kLinkedObjects; ++id.number) {
+    const std::string value = pointers_to_linked_objects(arbitrary);
+    const std::uint64_t hash = protocol::key_hash(protocol::container_seed(kHeap, 1), id.key());
+    const protocol::WriteRecord record{1, protocol::object_checksum(hash, value), false, id.key(),
+                                       value};
+    std::string& shard = records.at(protocol::shard_of(hash, records.size()));
+    shard.resize(shard.size() + record.encoded_bytes());
+    record.encode(shard.data() + shard.size() - record.encoded_bytes());
+  }
+  const protocol::Write write{{{0, 1, {}, 1, records[0]}, {1, 1, {}, 1, records[1]}}};
+  replica.on_frame(1, protocol::encode(protocol::DataRequest{0, write}));
+  while (replica.work()) continue;
+}
+
 protocol::FollowPlan make_plan(Arbitrary& arbitrary) {
   protocol::FollowPlan plan{.heaps = {{kHeap}, 1}};
   plan.keys.set();
@@ -105,7 +119,7 @@ void read_by_datagram(server::Holdings& holdings, Arbitrary& arbitrary) {
   protocol::ReadRequestBuilder request(buffer);
   for (const auto& read : arbitrary.make<std::vector<protocol::Read>>())
     (void)request.add(read.container, read.key);
-  for (std::size_t count = arbitrary.below(80); count > 0; --count)
+  for (std::size_t count = 1 + arbitrary.below(80); count > 0; --count)
     (void)request.add(1, linked_object(arbitrary).key());
   if (arbitrary.below(4) == 3) {
     const auto junk = arbitrary.make<std::string>();
@@ -147,6 +161,7 @@ void fuzz(std::string_view input) {
   for (Arbitrary arbitrary(input); !arbitrary.exhausted();) {
     const std::size_t action = arbitrary.below(10);
     if (action == 6) {
+      if (arbitrary.below(2) == 0) store_linked_objects(replica, arbitrary);
       read_by_datagram(holdings, arbitrary);
     } else if (action == 7) {
       while (replica.work()) continue;
