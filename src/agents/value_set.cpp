@@ -15,6 +15,15 @@ std::string_view bytes_of_word(const Number& number) {
   return {reinterpret_cast<const char*>(&number), sizeof number};
 }
 
+std::string_view take_value(ColumnType type, protocol::WireReader& input) {
+  std::string_view value;
+  if (type == ColumnType::kString ? input.get(value)
+                                  : input.get_bytes(sizeof(std::int64_t), value)) {
+    return value;
+  }
+  throw InvalidArgument("the query's list of values is malformed");
+}
+
 }  // namespace
 
 std::string encode_value_set(const Column& values) {
@@ -32,6 +41,22 @@ std::string encode_value_set(const Column& values) {
   return text;
 }
 
+Column decode_value_set(ColumnType type, std::string_view text) {
+  Column values{.type = type};
+  for (protocol::WireReader input(text); !input.rest().empty();) {
+    const std::string_view value = take_value(type, input);
+    if (type == ColumnType::kString) {
+      values.push_text(value);
+    } else if (const auto word = protocol::load<std::int64_t>(value.data());
+               type == ColumnType::kFloat64) {
+      values.floats.push_back(std::bit_cast<double>(word));
+    } else {
+      values.push_int(word);
+    }
+  }
+  return values;
+}
+
 ValueSet::ValueSet(ColumnType type, std::string_view text)
     : type_(type), text_(text), seed_(secret_seed()) {
   if (text.size() >= kEmpty) throw InvalidArgument("the query's list of values is over 4 GiB");
@@ -44,12 +69,7 @@ ValueSet::ValueSet(ColumnType type, std::string_view text)
 
 std::string_view ValueSet::value_at(std::size_t offset) const {
   protocol::WireReader input(text_.substr(offset));
-  std::string_view value;
-  if (type_ == ColumnType::kString ? input.get(value)
-                                   : input.get_bytes(sizeof(std::int64_t), value)) {
-    return value;
-  }
-  throw InvalidArgument("the query's list of values is malformed");
+  return take_value(type_, input);
 }
 
 std::size_t ValueSet::offset_after(std::size_t offset) const {

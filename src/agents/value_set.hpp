@@ -13,6 +13,8 @@ namespace farheap::agents {
 
 /// The column has no nulls.
 std::string encode_value_set(const Column& values);
+/// Throws `InvalidArgument` if the text is malformed.
+Column decode_value_set(ColumnType type, std::string_view text);
 
 /// An index of the text, which it does not copy, since a list may be long.
 class ValueSet {

@@ -24,6 +24,8 @@ using Counts = HashMap<std::uint64_t, std::int32_t>;
 using Pages = Cache<std::string, std::string>;
 
 constexpr std::uint64_t kCacheBytes = 1 << 20;
+constexpr int kFirstHour = 7;
+constexpr int kHoursApart = 43;
 
 void write_roots(Heap& heap) {
   heap.root<Names>("names").put(-7, "seven");
@@ -68,6 +70,14 @@ void time_roots(Heap& heap) {
   });
   print_time(21, [&](int /*round*/) {
     return std::get<std::int64_t>(trips.filter(col("zone") < 100).aggregate(col("id").sum()));
+  });
+  print_time(51, [&](int round) {
+    const Timestamp start = std::chrono::sys_days(std::chrono::year(2024) / 1 / 1) +
+                            std::chrono::hours(round * kHoursApart + kFirstHour);
+    const Batch rows =
+        trips.filter(col("pickup") >= start && col("pickup") < start + std::chrono::hours(1))
+            .to_batch();
+    return rows.size() + rows["id"].ints.front();
   });
   const auto names = heap.root<Names>("names");
   for (const std::int64_t range : {2'000'000, 1000}) {

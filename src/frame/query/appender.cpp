@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <utility>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/codec.hpp"
@@ -84,9 +86,9 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema, QueryStop sto
   const std::uint64_t groups = header_.stored.objects;
   if (!std::exchange(state_->swept, false)) erase_lost_append(space_, header_.stored);
   page_number_ = groups / kPageGroups;
-  page_ = read_index_page(space_, page_number_, groups);
+  page_ = IndexPage::read(space_, page_number_, groups, schema.size());
   writer_.emplace(space_, agents::types_of(schema), header_.stored,
-                  [this](const Extent& stored) { before_put(stored); });
+                  std::bind_front(&Appender::before_put, this));
   Columns tail = agents::empty_columns(agents::types_of(schema));
   for (const std::string& group : now.tail) agents::RowGroup(group).append_to(tail);
   add(tail);
@@ -103,7 +105,7 @@ Appender::~Appender() {
   }
 }
 
-void Appender::before_put(const Extent& stored) {
+void Appender::before_put(const Extent& stored, std::span<const Bounds> bounds) {
   pause_point("frame.storing_group");
   stop_.check();
   const std::uint64_t written = stored.objects - header_.stored.objects;
@@ -111,19 +113,15 @@ void Appender::before_put(const Extent& stored) {
     reserved_groups_ = stored.objects + 2 * kReserveGroups + written / 4;
     space_.put_first(kReservationKey, protocol::encode(reserved_groups_));
   }
-  if (page_.size() == kPageGroups) {
+  if (page_.starts().size() == kPageGroups) {
     put_index_page();
-    page_.clear();
+    page_ = IndexPage(bounds.size());
     ++page_number_;
   }
-  page_.push_back(stored.rows);
+  page_.add_group(stored.rows, bounds);
 }
 
-void Appender::put_index_page() {
-  std::string scratch;
-  space_.put_first(index_page_key(page_number_),
-                   Stored<std::vector<std::uint64_t>>::bytes(page_, scratch));
-}
+void Appender::put_index_page() { space_.put_first(index_page_key(page_number_), page_.encode()); }
 
 void Appender::add(const Columns& rows) {
   const std::scoped_lock lock(writing_);
@@ -154,7 +152,7 @@ void Appender::require_sound_shards() const {
 }
 
 void Appender::commit() {
-  agents::EncodedGroup last = writer_->finish();
+  PackedGroup last = writer_->finish();
   if (last.bytes.size() > kMaxChunkBytes) writer_->put(std::exchange(last, {}));
   if (writer_->stored().objects > header_.stored.objects) put_index_page();
   require_sound_shards();

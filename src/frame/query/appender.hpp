@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <vector>
+#include <span>
 
 #include "farheap/task.hpp"
 #include "frame/query/frame_state.hpp"
@@ -32,7 +32,7 @@ class Appender {
   void commit();
 
  private:
-  void before_put(const Extent& stored);
+  void before_put(const Extent& stored, std::span<const Bounds> bounds);
   void put_index_page();
   void require_sound_shards() const;
 
@@ -44,7 +44,7 @@ class Appender {
 
   Mutex writing_;
   std::optional<GroupWriter> writer_;
-  std::vector<std::uint64_t> page_;
+  IndexPage page_;
   std::uint64_t page_number_ = 0;
   std::uint64_t reserved_groups_ = 0;
   bool committed_ = false;

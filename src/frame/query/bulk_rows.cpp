@@ -47,7 +47,7 @@ void pack_slices(const Columns& rows, unsigned threads, FunctionRef<void(PackedR
   std::vector<agents::GroupEncoder> encoders(threads);
   run_ordered(slices, threads, [&](unsigned thread, std::uint64_t i) -> Delivery {
     PackedRows packed{
-        encoders[thread].encode_range(columns, i * count / slices, (i + 1) * count / slices)};
+        pack_groups(columns, i * count / slices, (i + 1) * count / slices, encoders[thread])};
     if (packed.groups.empty()) return nullptr;
     return [take, packed = std::move(packed)]() mutable { take(std::move(packed)); };
   });

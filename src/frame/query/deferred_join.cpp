@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "frame/query/skipping.hpp"
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/space.hpp"
 
@@ -203,8 +204,10 @@ JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const 
 void DeferredJoin::run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryStop& stop) {
   sides.left.options.stop = sides.right.options.stop = stop;
   Job left = open_side(sides.left, spec.shape, false);
-  const Job right = open_side(sides.right, spec.shape, true);
+  Job right = open_side(sides.right, spec.shape, true);
   allot_resources(left, sides.left.options);
+  right.resources.stop = stop;
+  skip_ruled_out_parts(right);
   fill_result(left, into, spec.schema, [&](Appender& out) { run_join(left, right, spec, out); });
 }
 

@@ -163,7 +163,7 @@ Batch FrameView::head(std::uint64_t rows) const {
   if (job.plan.filters.empty() && rows < job.source.extent.rows) {
     const std::uint64_t last =
         frame::parts_holding(job.source, std::array{job.source.dropped.rows + rows - 1}).front();
-    job.only = job.list_parts(0, last + 1);
+    job.only.emplace().add(0, last + 1);
   }
   frame::visit_rows(job, [&](const Columns& batch) {
     const std::uint64_t count =

@@ -51,7 +51,7 @@ std::vector<Columns> read_rows(const Job& job, std::span<const std::uint64_t> ro
     Job part = job;
     if (runs.size() > 1) part.resources = job.resources.one_thread();
     part.plan.rows.emplace(some.begin(), some.end());
-    part.only = parts_holding(job.source, some);
+    part.only = PartList(parts_holding(job.source, some));
     Columns& run = runs[call] = agents::empty_columns(job.plan.output_types());
     agents::reserve_rows(run, some.size());
     const bool fits = visit_rows(part, [&](const Columns& batch) {

@@ -8,28 +8,51 @@
 
 namespace farheap::frame {
 
-using agents::EncodedGroup;
 using agents::row_count;
 using agents::Rows;
 
 namespace {
+
 constexpr std::size_t kMostSliceBytes = 2 * agents::kMaxDecodedBytes;
+
+PackedGroup pack_next(Rows rows, std::size_t begin, std::size_t end,
+                      agents::GroupEncoder& encoder) {
+  PackedGroup group{encoder.encode_next(rows, begin, end), {}};
+  group.bounds = bounds_of(rows, begin, begin + group.rows);
+  return group;
+}
+
 }  // namespace
 
+std::vector<PackedGroup> pack_groups(Rows rows, std::size_t begin, std::size_t end,
+                                     agents::GroupEncoder& encoder) {
+  std::vector<PackedGroup> groups;
+  for (; begin < end; begin += groups.back().rows) {
+    groups.push_back(pack_next(rows, begin, end, encoder));
+  }
+  return groups;
+}
+
 PackedRows pack_rows(Rows rows, agents::GroupEncoder& encoder) {
-  if (encoder.fills_group(rows, 0)) return {.groups = encoder.encode_all(rows)};
+  if (encoder.fills_group(rows, 0))
+    return {.groups = pack_groups(rows, 0, row_count(rows), encoder)};
   PackedRows packed;
   for (const Column* column : rows) packed.loose.push_back(*column);
   return packed;
 }
 
 GroupWriter::GroupWriter(ObjectSpace space, const agents::Types& types, Extent stored,
-                         std::function<void(const Extent&)> before_put)
+                         BeforePut before_put)
     : space_(std::move(space)),
       stored_(stored),
       before_put_(std::move(before_put)),
       pending_(agents::empty_columns(types)) {
   if (stored.objects > 0) encoder_ = agents::GroupEncoder(stored.rows / stored.objects);
+}
+
+PackedGroup GroupWriter::encode_next(Rows rows, std::size_t begin, std::size_t end) {
+  if (before_put_) return pack_next(rows, begin, end, encoder_);
+  return {encoder_.encode_next(rows, begin, end), {}};
 }
 
 void GroupWriter::add(Rows rows) {
@@ -59,14 +82,14 @@ bool GroupWriter::put_if_long(Rows rows, std::size_t row) {
   }
   if (text_bytes <= kMaxChunkBytes) return false;
   put(finish());
-  put(encoder_.encode_next(rows, row, row + 1));
+  put(encode_next(rows, row, row + 1));
   return true;
 }
 
 void GroupWriter::add(PackedRows rows) {
   if (rows.groups.empty()) return add(agents::borrow(rows.loose));
   put(finish());
-  for (EncodedGroup& group : rows.groups) put(std::move(group));
+  for (PackedGroup& group : rows.groups) put(std::move(group));
 }
 
 void GroupWriter::put_full_groups() {
@@ -74,7 +97,7 @@ void GroupWriter::put_full_groups() {
   std::size_t done = 0;
   while (encoder_.fills_group(rows, done) ||
          agents::decoded_bytes(rows, done, row_count(rows)) > most_waiting_bytes_) {
-    EncodedGroup group = encoder_.encode_next(rows, done, row_count(rows));
+    PackedGroup group = encode_next(rows, done, row_count(rows));
     done += group.rows;
     put(std::move(group));
   }
@@ -98,22 +121,23 @@ void GroupWriter::release_spare_text() {
   for (Column& column : pending_) column.chars.shrink_to_fit();
 }
 
-EncodedGroup GroupWriter::finish() {
-  EncodedGroup last;
-  for (EncodedGroup& group : encoder_.encode_all(agents::borrow(pending_))) {
-    put(std::exchange(last, std::move(group)));
+PackedGroup GroupWriter::finish() {
+  PackedGroup last;
+  const std::vector<const Column*> rows = agents::borrow(pending_);
+  for (std::size_t done = 0; done < row_count(rows); done += last.rows) {
+    put(std::exchange(last, encode_next(rows, done, row_count(rows))));
   }
   agents::clear_rows(pending_);
   return last;
 }
 
-void GroupWriter::put(EncodedGroup group) {
+void GroupWriter::put(PackedGroup group) {
   if (group.rows == 0) return;
   if (group.bytes.size() > kMaxObjectBytes) {
     throw InvalidArgument(fmt::format("a row takes {} bytes, and the limit is {}",
                                       group.bytes.size(), kMaxObjectBytes));
   }
-  if (before_put_) before_put_(stored_);
+  if (before_put_) before_put_(stored_, group.bounds);
   agents::set_first_row(group.bytes, stored_.rows);
   space_.put_first(stored_.key(stored_.objects), group.bytes, Access::kOnce);
   ++stored_.objects;

@@ -5,6 +5,7 @@
 
 #include "base/cpus.hpp"
 #include "frame/query/deferred_join.hpp"
+#include "frame/query/skipping.hpp"
 #include "runtime/interface/caller.hpp"
 
 namespace farheap::frame {
@@ -146,7 +147,7 @@ void make_room_for_joined_rows(Job& left, Job& right) {
 std::vector<std::uint64_t> Job::list_parts(std::uint64_t begin, std::uint64_t end) const {
   std::vector<std::uint64_t> list;
   list.reserve(end - begin);
-  for (std::uint64_t i = begin; i < end; ++i) list.push_back(only ? (*only)[i] : i);
+  for (std::uint64_t i = begin; i < end; ++i) list.push_back(part(i));
   return list;
 }
 
@@ -226,6 +227,7 @@ Job plain_job(Source source, const Resources& resources) {
 
 void allot_resources(Job& job, const QueryOptions& options) {
   job.resources = resolve(options, job.source.space);
+  skip_ruled_out_parts(job);
   const std::size_t budget_bytes = job.source.space.local_budget_bytes();
   const std::size_t row_bytes = output_row_bytes(job);
   if (row_bytes > 0) {

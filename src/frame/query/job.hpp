@@ -10,6 +10,7 @@
 #include "agents/plan.hpp"
 #include "agents/plan_cost.hpp"
 #include "farheap/dataframe.hpp"
+#include "frame/query/part_list.hpp"
 #include "frame/query/source.hpp"
 #include "frame/query/working_memory.hpp"
 
@@ -41,11 +42,13 @@ struct Job {
   /// Names the plan's outputs.
   Schema schema;
   Resources resources;
-  /// If set, only these parts of the source are read. They ascend.
-  std::optional<std::vector<std::uint64_t>> only;
+  /// If set, only these parts of the source are read.
+  std::optional<PartList> only;
 
   std::uint64_t parts() const { return only ? only->size() : source.parts(); }
-  /// The source's numbers for parts [begin, end) of the job.
+  /// The source's number for one of the job's parts.
+  std::uint64_t part(std::uint64_t index) const { return only ? (*only)[index] : index; }
+  /// The same for parts [begin, end) of the job.
   std::vector<std::uint64_t> list_parts(std::uint64_t begin, std::uint64_t end) const;
   /// What to allow for a part: the average, except that all of a frame's text may lie in a few.
   agents::BlockSize part_size() const;
@@ -65,6 +68,7 @@ struct Job {
   std::uint64_t most_bytes() const;
 };
 
+/// It also leaves out the parts that the filters rule out.
 void allot_resources(Job& job, const QueryOptions& options);
 /// These run before an operator that keeps rows, such as a sort. They cut the job's threads and
 /// raise its memory until its longest row fits, or throw `BudgetExceeded` with that row's size.

@@ -45,8 +45,7 @@ double resident_share(const Job& job) {
   if (job.parts() < kSamples) return 1;
   double residents = 0;
   for (std::uint64_t i = 0; i < kSamples; ++i) {
-    const std::uint64_t at = i * job.parts() / kSamples;
-    const std::string key = job.source.extent.key(job.list_parts(at, at + 1).front());
+    const std::string key = job.source.extent.key(job.part(i * job.parts() / kSamples));
     residents += job.source.space.is_local(key) ? 1 : 0;
   }
   return residents / kSamples;

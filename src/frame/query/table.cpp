@@ -8,7 +8,6 @@
 
 #include "agents/logical_types.hpp"
 #include "agents/row_group.hpp"
-#include "farheap/codec.hpp"
 #include "frame/query/frame_state.hpp"
 
 namespace farheap::frame {
@@ -89,7 +88,7 @@ class RowLocator {
   }
   std::uint64_t first_row_of(std::uint64_t page) const {
     if (page == pages()) return UINT64_MAX;
-    return read_index_page(source_.space, page, page * kPageGroups + 1).front();
+    return read_group_starts(source_.space, page, page * kPageGroups + 1).front();
   }
 
   void turn_to(std::uint64_t row) {
@@ -102,7 +101,7 @@ class RowLocator {
       page_ += static_cast<std::uint64_t>(std::ranges::partition_point(later, is_reached) -
                                           later.begin());
     }
-    starts_ = read_index_page(source_.space, page_, end_group());
+    starts_ = read_group_starts(source_.space, page_, end_group());
     page_end_row_ = first_row_of(page_ + 1);
   }
 
@@ -194,18 +193,6 @@ Source snapshot_table(const ObjectSpace& space, Header* header) {
 // A copy's rows are found through the group that they came from.
 std::uint64_t first_index_page(const Dropped& dropped) {
   return dropped.groups == 0 ? 0 : (dropped.groups - 1) / kPageGroups;
-}
-
-std::string index_page_key(std::uint64_t page) { return "i" + protocol::encode(page); }
-
-std::vector<std::uint64_t> read_index_page(const ObjectSpace& space, std::uint64_t page,
-                                           std::uint64_t groups) {
-  const std::uint64_t entries = std::min(groups - page * kPageGroups, kPageGroups);
-  if (entries == 0) return {};
-  const ReadPin pin = space.read(index_page_key(page));
-  const std::size_t bytes = entries * sizeof(std::uint64_t);
-  if (!pin || pin.bytes().size() < bytes) throw_missing_object();
-  return Stored<std::vector<std::uint64_t>>::load(pin.bytes().substr(0, bytes));
 }
 
 std::vector<std::uint64_t> parts_holding(const Source& source,

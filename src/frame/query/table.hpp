@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "frame/query/index_page.hpp"
 #include "frame/query/source.hpp"
 
 namespace farheap::frame {
@@ -18,8 +19,6 @@ namespace farheap::frame {
 inline constexpr std::string_view kHeaderKey = "h";
 /// While a long append runs, this object says how far its groups may reach.
 inline constexpr std::string_view kReservationKey = "r";
-/// An index page holds the first row of each of this many groups.
-inline constexpr std::uint64_t kPageGroups = 1024;
 inline constexpr std::size_t kMaxColumns = 2048;
 
 /// The tail's groups follow it in the same object, each as a string. A string of 8 bytes among them
@@ -48,10 +47,6 @@ Schema read_schema(const ObjectSpace& space);
 Source snapshot_table(const ObjectSpace& space, Header* header = nullptr);
 
 std::uint64_t first_index_page(const Dropped& dropped);
-std::string index_page_key(std::uint64_t page);
-/// The entries of a page for the first `groups` groups of the frame.
-std::vector<std::uint64_t> read_index_page(const ObjectSpace& space, std::uint64_t page,
-                                           std::uint64_t groups);
 /// The parts of a frame or a vector that hold these ascending rows, each once.
 std::vector<std::uint64_t> parts_holding(const Source& source, std::span<const std::uint64_t> rows);
 

@@ -13,6 +13,7 @@
 #include "frame/query/operators.hpp"
 #include "frame/query/reduction.hpp"
 #include "frame/query/row_scan.hpp"
+#include "frame/query/skipping.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -73,8 +74,8 @@ class KeySample {
         job.parts(),
         std::clamp(job.parts() / kPartsASampledOne, kLeastSampledParts, kMostSampledParts));
     std::vector<std::uint64_t> parts(count);
-    for (std::uint64_t i = 0; i < count; ++i) parts[i] = i * job.parts() / count;
-    const std::uint64_t part_rows = job.source.extent.rows / (job.parts() + 1) + 1;
+    for (std::uint64_t i = 0; i < count; ++i) parts[i] = job.part(i * job.parts() / count);
+    const std::uint64_t part_rows = job.source.extent.rows / (job.source.parts() + 1) + 1;
     const auto step = static_cast<std::uint32_t>(count * part_rows / kMostSampledRows + 1);
     rows_a_value_ = step * static_cast<double>(job.parts()) /
                     static_cast<double>(std::max<std::uint64_t>(count, 1));
@@ -134,6 +135,7 @@ ObjectSpace sort_within_bound(const Job& job, std::uint64_t k, const std::vector
     if (!bound) return sort(job, keys, k);
     Job within = job;
     Binder(within.schema, within.plan).add_filter(*bound);
+    skip_ruled_out_parts(within);
     Source kept = snapshot_table(collect(within));
     if (kept.extent.rows >= k) return sort(plain_job(std::move(kept), job.resources), keys, k);
   }

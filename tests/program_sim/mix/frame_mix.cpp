@@ -1,5 +1,6 @@
 // The state is the number of dropped rows, and then the tags of the appends that are not wholly
 // dropped. Each adds as many rows as its tag says. The first tag comes with its dropped rows.
+#include <algorithm>
 #include <numeric>
 
 #include "farheap/dataframe.hpp"
@@ -18,6 +19,7 @@ class FrameMix final : public Mix {
     add_step(2, [this] { drop(); });
     add_step(1, [this] { count_appends(); });
     add_step(1, [this] { count_by_time(); });
+    add_step(2, [this] { count_by_tag(); });
   }
 
  private:
@@ -91,6 +93,19 @@ class FrameMix final : public Mix {
     const Expr time = col("tag").to_timestamp();
     const Expr always = (time + 1h).floor(1h) == time.floor(1h).add_seconds(3600);
     call("time arithmetic", count_rows, [&] { return frame_.filter(always).size(); });
+  }
+  // Bounds must not hide its rows, whatever appends were lost before or after it.
+  void count_by_tag() {
+    const State likely = likely_state();
+    if (likely.size() < 2) return;
+    const Tag tag = likely[1 + below(likely.size() - 1)] % kDroppedRow;
+    const auto effect = [=](const State& state) {
+      const auto found = std::find_if(state.begin() + 1, state.end(),
+                                      [=](Tag each) { return each % kDroppedRow == tag; });
+      return found == state.end() ? 0 : rows_left_of(*found);
+    };
+    call(fmt::format("count rows of {}", tag), effect,
+         [&] { return frame_.filter(col("tag") == static_cast<std::int64_t>(tag)).size(); });
   }
   void append(Tag tag) {
     constexpr std::size_t kMostAppends = 80;  // Each read takes them all.
