@@ -24,6 +24,32 @@ A self-join and group-by fell from 1,970 ms to 330. It then spent most of its ti
 building the table. Sides of like size that fit in memory together are now dealt out among the threads
 instead, which took 230 ms.
 
+## The first rows of a join
+
+`head(5)` stored the whole join, and one such call filled a pool. Stopping a run early would not do, since
+the next run gives another order, and every reader must see the same rows. So the whole run may now come in
+slices of the left side's row numbers, each appended to the result. `head(n)` joins the first n rows, then 16
+times as many, and runs all the rest once a slice would pass a quarter. [Skipping](dataframe-skipping.md) finds a slice's groups.
+
+In `pool_limit_test`, the first 50 rows of a join of 59,000 fit in 256 KiB of the pool, where the whole is refused.
+Each slice reads all of the right side, and spills it if one slice of the left is too large to hold. A side that is itself a join is
+still stored whole. No other design was built.
+
+## A limit on a query's room
+
+`QueryOptions::pool_bytes` counts every group that a query stores, spills included, and gives nothing back when a partition is freed.
+The default was the hard part, and these were weighed on paper:
+
+| Default | Verdict |
+|---|---|
+| A share of the pool's free room | The best, but a client is never told that. It needs a new message, which servers of 0.6 cannot answer. |
+| Stop when a grant says `is_short` | That is also true of a roomy pool with many owners, so sound queries would fail. |
+| A fixed size | Too large for a small pool, and too small for a sort of a large frame. |
+| **Stop a join past 256 MiB that has 8 times its sides' rows** | Only a join can outgrow its input without bound. A lookup join never meets it. |
+
+So by default a sort of a frame that takes half of the pool can still fill it. The first test of the default filled its pool of 750 MiB too:
+8 times the rows of both sides is 32 times the bytes of a self-join's frame, and twice that in two copies.
+
 ## Top-k
 
 Each thread kept its own k rows, and sorted them again whenever they doubled. If they outgrew memory,

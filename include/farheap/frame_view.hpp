@@ -58,6 +58,10 @@ struct QueryOptions {
   /// that, or less while other queries run.
   std::size_t memory_bytes = 0;
   QueryStop stop{};
+  /// A query throws `PoolFull` rather than store more than this, counting its spills and both
+  /// copies. Zero stops only a join of frames or vectors that has passed 256 MiB, and has 8 times
+  /// as many rows as its sides together.
+  std::uint64_t pool_bytes = 0;
 };
 
 /// Nulls come last in either direction, and strings compare by their bytes.
@@ -125,7 +129,7 @@ class FrameView {
 
   /// Visits the rows in order, on the calling thread, with no guard held.
   void for_each_batch(FunctionRef<void(const Batch&)> visit) const;
-  /// These copy rows into ordinary memory.
+  /// These copy rows into ordinary memory. For a few rows of a join, only a part of that is run.
   Batch head(std::uint64_t rows) const;
   Batch to_batch() const { return head(UINT64_MAX); }
   /// The rows with these `row_number()`s, which may repeat. Not for a map or a filtered view.

@@ -52,13 +52,16 @@ class View:
         return View(self._rows.rename(old, new))
 
     def with_options(self, *, timeout: float | None = None, threads: int | None = None,
-                     memory_bytes: int | None = None,
+                     memory_bytes: int | None = None, pool_bytes: int | None = None,
                      placement: Literal["auto", "local", "servers"] | None = None) -> "View":
-        """For each query of the result. After `timeout` seconds, one raises `DeadlinePassed`."""
+        """For each query of the result. After `timeout` seconds, one raises `DeadlinePassed`.
+
+        One that would store more than `pool_bytes` raises `PoolFull`.
+        """
         if placement not in (None, *_core.Placement.__members__):
             raise InvalidArgument(f'a placement is "auto", "local" or "servers", not {placement!r}')
         place = None if placement is None else _core.Placement.__members__[placement]
-        return View(self._rows.with_options(place, threads, memory_bytes, timeout))
+        return View(self._rows.with_options(place, threads, memory_bytes, timeout, pool_bytes))
 
     def aggregate(self, /, **aggregates: Aggregate) -> dict[str, Any]:
         """One pass gives them all, as in `aggregate(total=col("fare").sum())`."""

@@ -68,10 +68,12 @@ std::vector<NamedAggregate> named(const Aggregates& aggregates) {
 }
 
 Rows with_options(Rows rows, std::optional<Placement> placement, std::optional<unsigned> threads,
-                  std::optional<std::size_t> memory_bytes, std::optional<Seconds> timeout) {
+                  std::optional<std::size_t> memory_bytes, std::optional<Seconds> timeout,
+                  std::optional<std::uint64_t> pool_bytes) {
   rows.options.placement = placement.value_or(rows.options.placement);
   rows.options.threads = threads.value_or(rows.options.threads);
   rows.options.memory_bytes = memory_bytes.value_or(rows.options.memory_bytes);
+  rows.options.pool_bytes = pool_bytes.value_or(rows.options.pool_bytes);
   if (timeout) rows.timeout = milliseconds_of(*timeout);
   return rows.with(rows.view.with_options(rows.options));
 }

@@ -33,7 +33,7 @@ TEST_F(DeferredJoinTest, LeavesOutTheColumnsThatNothingReads) {
   rows = sample_table(4, 0, 60'000);
   const DataFrame frame = load("sample");
   const Table groups = grouped(rows, {kKind}, kPrice);
-  const std::uint64_t whole = bytes_sent_by([&] { frame.join(frame, {"id"}).head(1); });
+  const std::uint64_t whole = bytes_sent_by([&] { frame.join(frame, {"id"}).to_batch(); });
   const std::uint64_t grouping = bytes_sent_by([&] {
     const DataFrame twice = frame.join(frame, {"id"})
                                 .join(frame.select({"id", "note"}).rename("note", "third"), {"id"});

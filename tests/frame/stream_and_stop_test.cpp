@@ -83,7 +83,7 @@ TEST_F(StreamAndStopTest, AStoppedAppendOrJoinChangesNothing) {
   const DataFrame pairs = source.join(source.select({"id"}), {"id"});
   {
     const PauseAction in_the_middle("frame.storing_group", [&] { stop.request_stop(); });
-    EXPECT_THROW(pairs.with_options(stoppable).head(1), Cancelled);
+    EXPECT_THROW(pairs.with_options(stoppable).to_batch(), Cancelled);
     stop = {};
     stoppable.stop.token = stop.get_token();
     EXPECT_THROW(source.append(source.with_options(stoppable)), Cancelled);

@@ -178,6 +178,10 @@ class QueryTest(HeapCase):
             frame.filter(col("money") > 1 and col("money") < 3)
         with self.assertRaises(farheap.DeadlinePassed):
             frame.with_options(timeout=0).sort("money")
+        with self.assertRaisesRegex(farheap.PoolFull, "pool_bytes"):
+            many = self.heap.frame("many")
+            many.append({"id": list(range(100_000))})
+            many.with_options(pool_bytes=1000).sort("id")
 
 
 class PushdownTest(HeapCase):

@@ -93,7 +93,7 @@ std::uint64_t append_arrow(DataFrame& frame, ArrowArrayStream* stream,
   const std::size_t slice_bytes =
       std::min(resources.thread_bytes() / frame::kSlicesInAThread, frame::kMostSliceBytes);
 
-  frame::Appender out(frame.space(), schema, resources.stop);
+  frame::Appender out(frame.space(), schema, resources);
   std::vector<agents::GroupEncoder> encoders(resources.threads);
   std::size_t slices = 0;
   frame::run_stream(resources.threads, [&]() -> frame::WorkItem {

@@ -72,8 +72,8 @@ void erase_lost_append_on_opening(const ObjectSpace& space) try {
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the frame's rows can still be read.
 }
 
-Appender::Appender(const ObjectSpace& space, const Schema& schema, QueryStop stop)
-    : space_(space), stop_(std::move(stop)), state_(FrameState::for_writer(space)), turn_(*state_) {
+Appender::Appender(const ObjectSpace& space, const Schema& schema, const Resources& query)
+    : space_(space), stop_(query.stop), state_(FrameState::for_writer(space)), turn_(*state_) {
   check_schema(schema);
   state_->free_unkept_rows();
   const Source now = snapshot_table(space_, &header_);
@@ -87,7 +87,7 @@ Appender::Appender(const ObjectSpace& space, const Schema& schema, QueryStop sto
   if (!std::exchange(state_->swept, false)) erase_lost_append(space_, header_.stored);
   page_number_ = groups / kPageGroups;
   page_ = IndexPage::read(space_, page_number_, groups, schema.size());
-  writer_.emplace(space_, agents::types_of(schema), header_.stored,
+  writer_.emplace(space_, agents::types_of(schema), header_.stored, query.pool,
                   std::bind_front(&Appender::before_put, this));
   Columns tail = agents::empty_columns(agents::types_of(schema));
   for (const std::string& group : now.tail) agents::RowGroup(group).append_to(tail);
@@ -219,7 +219,7 @@ ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(A
 void fill_result(const Job& job, const ObjectSpace& space, const Schema& schema,
                  FunctionRef<void(Appender&)> fill) {
   FrameState::for_writer(space)->swept = true;
-  Appender appender(space, schema, job.resources.stop);
+  Appender appender(space, schema, job.resources);
   job.source.explain_budget_errors([&] {
     fill(appender);
     appender.commit();

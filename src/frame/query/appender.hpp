@@ -20,7 +20,7 @@ namespace farheap::frame {
 class Appender {
  public:
   /// Throws `TypeMismatch` if the frame has another schema.
-  Appender(const ObjectSpace& space, const Schema& schema, QueryStop stop = {});
+  Appender(const ObjectSpace& space, const Schema& schema, const Resources& query = {});
   Appender(const Appender&) = delete;
   Appender& operator=(const Appender&) = delete;
   ~Appender();

@@ -94,7 +94,7 @@ void DataFrame::append(const Batch& rows) {
 void DataFrame::append(const FrameView& rows) {
   const frame::Job job = unwrap(rows).start();
   if (job.schema.empty()) return;
-  frame::Appender appender(space(), job.schema, job.resources.stop);
+  frame::Appender appender(space(), job.schema, job.resources);
   appender.add(job);
   appender.commit();
 }

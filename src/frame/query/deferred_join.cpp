@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/pause_point.hpp"
+#include "frame/query/binder.hpp"
 #include "frame/query/skipping.hpp"
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/space.hpp"
@@ -15,6 +16,8 @@ namespace {
 
 /// Joins run their sides recursively, perhaps on a task's small stack.
 constexpr unsigned kMostNestedJoins = 4;
+/// Each slice reads all of the right side, so one is worth running only if it is this small a part.
+constexpr std::uint64_t kLeastSlices = 4;
 
 /// A view of the rows that this one has now.
 View frozen(const View& view) {
@@ -32,6 +35,11 @@ View frozen(const View& view) {
     copy.snapshot = [source = view.snapshot()] { return source; };
   }
   return copy;
+}
+
+Source rows_of(const View& side, const QueryOptions& reader) {
+  if (side.join) side.join->finish(reader);
+  return side.snapshot();
 }
 
 /// Gives the right side the rows that the left has, if both read one frame or vector.
@@ -111,7 +119,7 @@ std::shared_ptr<DeferredJoin> DeferredJoin::make(const View& left, const View& r
                         &unwrap(lefts.source.space).heap() == &unwrap(rights.source.space).heap() &&
                         join->depth_ < kMostNestedJoins;
   if (may_wait) return announced(std::move(join));
-  join->finish(left.options.stop);
+  join->finish(left.options);
   for (const auto& map : maps) {
     if (map) map->check();
   }
@@ -135,15 +143,39 @@ std::shared_ptr<const Source> DeferredJoin::await_rows() {
   return rows;
 }
 
-void DeferredJoin::finish(const QueryStop& stop) {
+void DeferredJoin::finish(const QueryOptions& reader) {
   const std::scoped_lock lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
   if (finished_) return;
-  if (sides_) run(*sides_, spec_, result_, stop);
+  if (sides_) run_slice(UINT64_MAX, reader);
   sides_.reset();  // If what follows throws, a retry must not append the rows again.
   part_.reset();
   if (const auto rows = awaited_rows_.lock()) *rows = snapshot_table(result_);
   finished_ = true;
+}
+
+std::optional<Source> DeferredJoin::first_rows(std::uint64_t left_rows,
+                                               const QueryOptions& reader) {
+  const std::scoped_lock lock(mutex_);
+  if (!sides_) return std::nullopt;
+  if (left_rows > left_rows_done_) {
+    if (left_rows > rows_of(sides_->left, reader).extent.rows / kLeastSlices) return std::nullopt;
+    run_slice(left_rows, reader);
+  }
+  return snapshot_table(result_);
+}
+
+void DeferredJoin::run_slice(std::uint64_t end, const QueryOptions& reader) {
+  Sides sides = sides_.value();
+  if (left_rows_done_ > 0 || end != UINT64_MAX) {
+    const std::uint64_t first = rows_of(sides.left, reader).dropped.rows;
+    const auto number = [=](std::uint64_t row) { return static_cast<std::int64_t>(first + row); };
+    Binder slice(sides.left.schema, sides.left.plan.value());
+    slice.add_filter(row_number() >= number(left_rows_done_));
+    if (end != UINT64_MAX) slice.add_filter(row_number() < number(end));
+  }
+  run(std::move(sides), spec_, result_, reader);
+  left_rows_done_ = end;
 }
 
 void DeferredJoin::let_go() {
@@ -163,7 +195,7 @@ void DeferredJoin::let_go() {
 }
 
 std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns,
-                                                          const QueryStop& stop) {
+                                                          const QueryOptions& reader) {
   const std::scoped_lock lock(mutex_);
   if (!sides_) return std::nullopt;
   if (part_ && std::ranges::includes(part_->columns, columns)) return part_;
@@ -181,13 +213,13 @@ std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint3
   spent_ += columns.size() + keys;
   part_.reset();
   const ObjectSpace rows = result_.make_temporary();
-  run(*sides_, spec_of(columns), rows, stop);
+  run(*sides_, spec_of(columns), rows, reader);
   return part_ = Part{std::move(columns), snapshot_table(rows)};
 }
 
 std::shared_ptr<DeferredJoin> DeferredJoin::select(const std::vector<std::uint32_t>& columns) {
   const std::scoped_lock lock(mutex_);
-  if (!sides_) return nullptr;
+  if (!sides_ || left_rows_done_ > 0) return nullptr;
   return announced(std::make_shared<DeferredJoin>(sides_->left, sides_->right, spec_of(columns),
                                                   result_.make_temporary()));
 }
@@ -201,12 +233,16 @@ JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const 
   return spec;
 }
 
-void DeferredJoin::run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryStop& stop) {
-  sides.left.options.stop = sides.right.options.stop = stop;
+void DeferredJoin::run(Sides sides, JoinSpec spec, const ObjectSpace& into,
+                       const QueryOptions& reader) {
+  for (View* side : {&sides.left, &sides.right}) {
+    side->options.stop = reader.stop;
+    if (reader.pool_bytes != 0) side->options.pool_bytes = reader.pool_bytes;
+  }
   Job left = open_side(sides.left, spec.shape, false);
   Job right = open_side(sides.right, spec.shape, true);
   allot_resources(left, sides.left.options);
-  right.resources.stop = stop;
+  right.resources.stop = reader.stop;
   skip_ruled_out_parts(right);
   fill_result(left, into, spec.schema, [&](Appender& out) { run_join(left, right, spec, out); });
 }

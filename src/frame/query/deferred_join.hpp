@@ -3,7 +3,10 @@
 //
 // Its sides are fixed when it is made. Two runs may give the rows in different orders, so only a
 // reader that cannot see the order is given a run of some columns. Every other reader gets the one
-// whole run, which fills the result's container and lets go of the sides. Thread-safe.
+// whole run, which fills the result's container and lets go of the sides.
+//
+// That run may come in slices of the left side, each appended to the last. So the first rows can be
+// read before the rest exist, and they stay the first. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -29,8 +32,12 @@ class DeferredJoin final : public FrameReader {
   const ObjectSpace& result() const { return result_; }
 
   bool is_finished() const { return finished_; }
-  /// A run obeys the `stop` of the reader that needs it, and leaves the next reader to try again.
-  void finish(const QueryStop& stop);
+  /// A run obeys the `stop` and any `pool_bytes` of the reader that needs it. If it fails, the next
+  /// reader tries again.
+  void finish(const QueryOptions& reader);
+  /// The result so far, once at least this many of the left side's rows have been joined. Empty if
+  /// the whole run is done, or is the better choice.
+  std::optional<Source> first_rows(std::uint64_t left_rows, const QueryOptions& reader);
   /// If the join cannot be run, its readers get that error from then on.
   void let_go() override;
   /// Where `finish` will put the whole join, without later appends and drops. While that lives, no
@@ -44,8 +51,8 @@ class DeferredJoin final : public FrameReader {
   };
   /// Rows with at least these ascending columns, in any order. Empty if the whole run is done, or
   /// is the better choice.
-  std::optional<Part> part_with(std::vector<std::uint32_t> columns, const QueryStop& stop);
-  /// A new join of just these columns. Null if the whole run is done.
+  std::optional<Part> part_with(std::vector<std::uint32_t> columns, const QueryOptions& reader);
+  /// A new join of just these columns. Null if the whole run has begun.
   std::shared_ptr<DeferredJoin> select(const std::vector<std::uint32_t>& columns);
 
  private:
@@ -57,7 +64,9 @@ class DeferredJoin final : public FrameReader {
   /// Has each frame that the join reads finish it before being removed.
   static std::shared_ptr<DeferredJoin> announced(std::shared_ptr<DeferredJoin> join);
   JoinSpec spec_of(const std::vector<std::uint32_t>& columns) const;
-  static void run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryStop& stop);
+  static void run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryOptions& reader);
+  /// Appends to the result what the left side's rows before the `end`th add to it.
+  void run_slice(std::uint64_t end, const QueryOptions& reader);
 
   const JoinSpec spec_;
   const ObjectSpace result_;
@@ -67,6 +76,8 @@ class DeferredJoin final : public FrameReader {
   std::atomic<bool> finished_{false};
   Mutex mutex_;
   std::optional<Sides> sides_;
+  /// How many of the left side's stored rows the result has been filled from.
+  std::uint64_t left_rows_done_ = 0;
   std::weak_ptr<Source> awaited_rows_;
   std::optional<Part> part_;
   /// Why it failed on its last chance to run.

@@ -1,6 +1,8 @@
 #include "farheap/frame_view.hpp"
 
 #include <algorithm>
+#include <array>
+#include <optional>
 
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
@@ -37,6 +39,26 @@ void reserve_like(Columns& columns, const Columns& sample, std::uint64_t rows,
     if (like.chars.empty() || most_bytes == Job::kUnknownBytes) continue;
     column.chars.reserve(std::min(most_bytes, (like.chars.size() / like.size() + 1) * rows));
   }
+}
+
+Batch first_rows(Job job, std::uint64_t rows) {
+  Batch result(job.schema);
+  if (rows == 0) return result;
+  if (job.plan.filters.empty() && rows < job.source.extent.rows) {
+    const std::uint64_t last =
+        frame::parts_holding(job.source, std::array{job.source.dropped.rows + rows - 1}).front();
+    job.only.emplace().add(0, last + 1);
+  }
+  frame::visit_rows(job, [&](const Columns& batch) {
+    const std::uint64_t count =
+        std::min<std::uint64_t>(rows - result.size(), agents::row_count(batch));
+    if (result.size() == 0 && job.plan.filters.empty()) {
+      reserve_like(result.columns, batch, std::min(rows, job.source.extent.rows), job.most_bytes());
+    }
+    agents::append_range(result.columns, agents::borrow(batch), 0, count);
+    if (result.size() == rows) throw frame::StopScan();
+  });
+  return result;
 }
 
 }  // namespace
@@ -157,24 +179,16 @@ void FrameView::for_each_batch(FunctionRef<void(const Batch&)> visit) const {
 }
 
 Batch FrameView::head(std::uint64_t rows) const {
-  Job job = view_->start();
-  Batch result(job.schema);
-  if (rows == 0) return result;
-  if (job.plan.filters.empty() && rows < job.source.extent.rows) {
-    const std::uint64_t last =
-        frame::parts_holding(job.source, std::array{job.source.dropped.rows + rows - 1}).front();
-    job.only.emplace().add(0, last + 1);
+  // Each slice of a join is this many times the last.
+  constexpr std::uint64_t kSliceGrowth = 16;
+  if (rows == 0 && view_->join) return Batch(schema());
+  for (std::uint64_t left_rows = rows; view_->join; left_rows *= kSliceGrowth) {
+    std::optional<frame::Source> joined = view_->join->first_rows(left_rows, view_->options);
+    if (!joined) break;
+    Batch first = first_rows(view_->start_on(std::move(*joined)), rows);
+    if (first.size() == rows) return first;
   }
-  frame::visit_rows(job, [&](const Columns& batch) {
-    const std::uint64_t count =
-        std::min<std::uint64_t>(rows - result.size(), agents::row_count(batch));
-    if (result.size() == 0 && job.plan.filters.empty()) {
-      reserve_like(result.columns, batch, std::min(rows, job.source.extent.rows), job.most_bytes());
-    }
-    agents::append_range(result.columns, agents::borrow(batch), 0, count);
-    if (result.size() == rows) throw frame::StopScan();
-  });
-  return result;
+  return first_rows(view_->start(), rows);
 }
 
 Batch FrameView::gather(std::span<const std::uint64_t> rows) const {

@@ -42,9 +42,10 @@ PackedRows pack_rows(Rows rows, agents::GroupEncoder& encoder) {
 }
 
 GroupWriter::GroupWriter(ObjectSpace space, const agents::Types& types, Extent stored,
-                         BeforePut before_put)
+                         std::shared_ptr<PoolAllowance> allowance, BeforePut before_put)
     : space_(std::move(space)),
       stored_(stored),
+      allowance_(std::move(allowance)),
       before_put_(std::move(before_put)),
       pending_(agents::empty_columns(types)) {
   if (stored.objects > 0) encoder_ = agents::GroupEncoder(stored.rows / stored.objects);
@@ -137,6 +138,7 @@ void GroupWriter::put(PackedGroup group) {
     throw InvalidArgument(fmt::format("a row takes {} bytes, and the limit is {}",
                                       group.bytes.size(), kMaxObjectBytes));
   }
+  if (allowance_) allowance_->charge(group.bytes.size());
   if (before_put_) before_put_(stored_, group.bounds);
   agents::set_first_row(group.bytes, stored_.rows);
   space_.put_first(stored_.key(stored_.objects), group.bytes, Access::kOnce);

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "agents/row_group.hpp"
 #include "frame/query/bounds.hpp"
+#include "frame/query/pool_allowance.hpp"
 #include "frame/query/source.hpp"
 
 namespace farheap::frame {
@@ -37,9 +39,9 @@ class GroupWriter {
   /// It is told of each group: what is stored up to it, and its bounds.
   using BeforePut = std::function<void(const Extent&, std::span<const Bounds>)>;
 
-  /// Continues `stored`.
+  /// Continues `stored`. The allowance may be null.
   GroupWriter(ObjectSpace space, const agents::Types& types, Extent stored,
-              BeforePut before_put = {});
+              std::shared_ptr<PoolAllowance> allowance, BeforePut before_put = {});
 
   /// Stores rows once this many bytes of them wait, even if they fill no group.
   void limit_waiting_bytes(std::size_t bytes) { most_waiting_bytes_ = bytes; }
@@ -63,6 +65,7 @@ class GroupWriter {
 
   ObjectSpace space_;
   Extent stored_;
+  std::shared_ptr<PoolAllowance> allowance_;
   BeforePut before_put_;
   agents::GroupEncoder encoder_;
   agents::Columns pending_;

@@ -37,7 +37,8 @@ Resources resolve(const QueryOptions& options, const ObjectSpace& space) {
           memory_bytes,
           std::move(memory),
           0,
-          options.stop};
+          options.stop,
+          std::make_shared<PoolAllowance>(options.pool_bytes)};
 }
 
 Job job_on(const View& view, Source source) {
@@ -238,8 +239,12 @@ void allot_resources(Job& job, const QueryOptions& options) {
 }
 
 Job View::start() const {
-  if (join) join->finish(options.stop);
-  Job job = job_on(*this, snapshot());
+  if (join) join->finish(options);
+  return start_on(snapshot());
+}
+
+Job View::start_on(Source rows) const {
+  Job job = job_on(*this, std::move(rows));
   allot_resources(job, options);
   return job;
 }
@@ -258,9 +263,9 @@ Job View::open_unordered(FunctionRef<void(Job&)> shape) const {
   const bool numbers_rows =
       std::ranges::count(plan.program, agents::Op::kRowNumber, &agents::Instruction::op) > 0;
   std::optional<DeferredJoin::Part> part =
-      numbers_rows ? std::nullopt : join->part_with(plan.loaded_columns(), options.stop);
+      numbers_rows ? std::nullopt : join->part_with(plan.loaded_columns(), options);
   if (!part) {
-    join->finish(options.stop);
+    join->finish(options);
     job.source = snapshot();
     return job;
   }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -11,6 +12,7 @@
 #include "agents/plan_cost.hpp"
 #include "farheap/dataframe.hpp"
 #include "frame/query/part_list.hpp"
+#include "frame/query/pool_allowance.hpp"
 #include "frame/query/source.hpp"
 #include "frame/query/working_memory.hpp"
 
@@ -26,13 +28,15 @@ struct Resources {
   /// What to allow for one of the query's rows, if they are longer than a chunk, and else zero.
   std::size_t long_row_bytes = 0;
   QueryStop stop{};
+  /// Null for no limit.
+  std::shared_ptr<PoolAllowance> pool{};
 
   std::size_t thread_bytes() const { return memory_bytes / threads; }
   /// What is left of that beside the copies of the row that is passing through.
   std::size_t spare_thread_bytes() const;
   /// One thread's share, for work that runs beside other work.
   Resources one_thread() const {
-    return {placement, 1, thread_bytes(), memory, long_row_bytes, stop};
+    return {placement, 1, thread_bytes(), memory, long_row_bytes, stop, pool};
   }
 };
 
@@ -90,6 +94,8 @@ struct View {
   std::shared_ptr<DeferredJoin> join;
 
   Job start() const;
+  /// The same on these rows, such as those that its join has given so far.
+  Job start_on(Source rows) const;
   /// The same with no resources. It runs no join, so its source may lack its rows.
   Job describe() const;
   /// For a query that cannot see the order of the rows. `shape` sets the outputs that it needs, and

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "frame/query/partitions.hpp"
@@ -62,8 +63,8 @@ constexpr auto kKeepAll = [](std::size_t /*row*/, bool /*matched*/) { return tru
 
 class Joiner {
  public:
-  Joiner(const JoinShape& shape, JoinKind kind, Appender& out)
-      : shape_(shape), keep_unmatched_(kind == JoinKind::kLeft), out_(out) {}
+  Joiner(const JoinShape& shape, JoinKind kind, std::uint64_t side_rows, Appender& out)
+      : shape_(shape), keep_unmatched_(kind == JoinKind::kLeft), side_rows_(side_rows), out_(out) {}
 
   void run(const Job& left, const Job& right, unsigned level) const {
     const Resources& resources = left.resources;
@@ -184,7 +185,11 @@ class Joiner {
   void probe(const JoinTable& table, const Columns& left, const Resources& resources,
              agents::GroupEncoder& encoder, FunctionRef<bool(std::size_t, bool)> keep) const {
     table.probe(left, std::max(resources.spare_thread_bytes() / 4, kMaxChunkBytes), keep,
-                [&](agents::Rows joined) { out_.add(pack_rows(joined, encoder)); });
+                [&](agents::Rows joined) {
+                  resources.pool->check_growth(joined_rows_ += agents::row_count(joined),
+                                               side_rows_);
+                  out_.add(pack_rows(joined, encoder));
+                });
   }
 
   static std::vector<Job> deal(const Job& side, const std::vector<std::size_t>& keys,
@@ -199,7 +204,9 @@ class Joiner {
 
   const JoinShape& shape_;
   bool keep_unmatched_;
+  std::uint64_t side_rows_;
   Appender& out_;
+  mutable std::atomic<std::uint64_t> joined_rows_{0};
 };
 
 }  // namespace
@@ -233,7 +240,11 @@ JoinSpec specify_join(const Schema& left, const Schema& right, const std::vector
 
 void run_join(Job left, Job right, const JoinSpec& spec, Appender& out) {
   make_room_for_joined_rows(left, right);
-  Joiner(spec.shape, spec.kind, out).run(left, right, 0);
+  // A map's size is not known.
+  const std::uint64_t side_rows = left.source.is_map() || right.source.is_map()
+                                      ? UINT64_MAX
+                                      : left.source.extent.rows + right.source.extent.rows;
+  Joiner(spec.shape, spec.kind, side_rows, out).run(left, right, 0);
 }
 
 }  // namespace farheap::frame

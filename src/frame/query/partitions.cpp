@@ -42,7 +42,7 @@ Partitions::Partitions(const Job& job, const Schema& schema, std::size_t count)
   const std::size_t waiting_bytes = std::min(
       resources_.spare_thread_bytes() * resources_.threads / 3 / count, agents::kMaxDecodedBytes);
   for (std::uint64_t part = 0; part < count; ++part) {
-    parts_.emplace_back(space_, agents::types_of(schema), part << kPartitionKeyShift)
+    parts_.emplace_back(space_, agents::types_of(schema), part << kPartitionKeyShift, resources_)
         .writer.limit_waiting_bytes(waiting_bytes);
   }
 }

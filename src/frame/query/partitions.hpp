@@ -34,8 +34,9 @@ class Partitions {
 
  private:
   struct Part {
-    Part(const ObjectSpace& space, const agents::Types& types, std::uint64_t first_key)
-        : writer(space, types, {.first_key = first_key}) {}
+    Part(const ObjectSpace& space, const agents::Types& types, std::uint64_t first_key,
+         const Resources& resources)
+        : writer(space, types, {.first_key = first_key}, resources.pool) {}
 
     Mutex mutex;
     GroupWriter writer;
