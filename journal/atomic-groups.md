@@ -47,6 +47,10 @@ would deadlock. Validating only at the end would let a body act on a mix of stat
 and afterwards compares what it had read, byte for byte. That is quadratic in the misses, and a long audit would never
 end beside short transfers, so one group at a time may keep its locks.
 
+## Lists
+
+A record and its entry in a `ListMap` could be split by a crash, and that is the pair that the porting guide recommends. A list's head alone says what it holds, so a group writes the head, and a new chunk if the tail is full. Both go in one journal, which needs no checkpoint mark. Plain reads of a list in a body now go through the group, or they would miss its appends. `erase` is left out: a long list's chunks do not fit in a group, and freeing them afterwards needs the mark, which waits for the pool. The simulator's mix is `indexed-records`.
+
 ## A full pool
 
 Prepaying the journal would fail same-size overwrites and frees in a full pool, which must work. It is unpaid, and

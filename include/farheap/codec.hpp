@@ -31,8 +31,9 @@ struct Stored : detail::ShowsOwningFields<T> {
                 "`static constexpr bool kCopiesAsBytes = true;`");
   static_assert(
       Storable<T>,
-      "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be "
-      "taken apart. See docs/reference/types.md, which also shows how to store addresses anyway");
+      "this type needs a farheap::Codec: it, or the field named below, holds a view or a "
+      "raw pointer, or cannot be moved or taken apart. See docs/reference/types.md, which also "
+      "shows how to store addresses anyway");
 };
 
 namespace detail {

@@ -33,6 +33,8 @@ template <class K, class V>
 class HashMap;
 template <class K, class V>
 class OrderedMap;
+template <StorableKey K, Storable V>
+class ListMap;
 
 /// Owning fields keep a crash protocol of their own, which a group cannot take part in.
 template <class T>
@@ -135,6 +137,11 @@ class Group {
   template <class K, class V>
   bool erase(OrderedMap<K, V>& map, typename Stored<K>::In key) {
     return map.erase_in(*this, key);
+  }
+  /// To read a list in the group, use the map's own calls.
+  template <class K, class V>
+  void push_back(ListMap<K, V>& lists, typename Stored<K>::In key, typename Stored<V>::In value) {
+    lists.push_back_in(*this, key, value);
   }
 
   /// What the typed calls are built on. Each gives nothing, or false, if the object is absent.

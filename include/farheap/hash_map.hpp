@@ -77,6 +77,14 @@ class HashMap : public detail::StandardMapCalls<HashMap<K, V>, K, V> {
     if (!pin) return std::nullopt;
     return Stored<V>::load(pin.bytes());
   }
+  /// A copy of one field. That of an array is a `std::array`.
+  template <class Field, class Class>
+  detail::FieldIfFound<Field> get(Key key, Field Class::* field,
+                                  Access access = Access::kNormal) const {
+    const ReadGuard<V> value = find(key, access);
+    if (!value) return std::nullopt;
+    return std::make_optional(value.load(field));
+  }
   bool contains(Key key) const {
     return static_cast<bool>(detail::read_plainly(space(), KeyBytes(key)));
   }

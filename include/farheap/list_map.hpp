@@ -54,14 +54,7 @@ class ListMap {
   }
 
   void push_back(Key key, Value value) {
-    std::string scratch;
-    std::string_view run = Stored<V>::bytes(value, scratch);
-    std::string framed;
-    if constexpr (!Flat<V>) {
-      kFormat.add(framed, run);
-      run = framed;
-    }
-    lists_->append(KeyBytes(key), run, 1);
+    with_run_of(value, [&](std::string_view run) { lists_->append(KeyBytes(key), run, 1); });
   }
   /// All of them go in, together, or none does.
   template <std::ranges::input_range Range>
@@ -144,9 +137,23 @@ class ListMap {
   const ObjectSpace& space() const { return space_; }
 
  private:
+  friend class Group;
   using KeyBytes = detail::KeyBytes<K>;
   static constexpr detail::RunFormat kFormat{Flat<V> ? sizeof(V) : 0};
 
+  static void with_run_of(Value value, const auto& use) {
+    std::string scratch;
+    std::string_view run = Stored<V>::bytes(value, scratch);
+    std::string framed;
+    if constexpr (!Flat<V>) {
+      kFormat.add(framed, run);
+      run = framed;
+    }
+    use(run);
+  }
+  void push_back_in(Group& group, Key key, Value value) {
+    with_run_of(value, [&](std::string_view run) { lists_->push_back(group, KeyBytes(key), run); });
+  }
   bool try_visit(Key key, const auto& visit, Access access) const {
     return lists_->try_read(detail::copy_key_bytes<K>(key), access, [&](std::string_view run) {
       while (!run.empty()) visit(Stored<V>::load(kFormat.take(run)));

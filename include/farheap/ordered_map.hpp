@@ -61,6 +61,14 @@ class OrderedMap : public detail::StandardMapCalls<OrderedMap<K, V>, K, V> {
   detail::CopyIfFound<V> get(Key key, Access access = Access::kNormal) const {
     return detail::try_load<V>([&](auto take) { tree_->get(KeyBytes(key), access, take); });
   }
+  /// A copy of one field. That of an array is a `std::array`.
+  template <class Field, class Class>
+  detail::FieldIfFound<Field> get(Key key, Field Class::* field,
+                                  Access access = Access::kNormal) const {
+    const auto value = get(key, access);
+    if (!value) return std::nullopt;
+    return std::make_optional(detail::copy_field((*value).*field));
+  }
   bool contains(Key key) const {
     return tree_->get(KeyBytes(key), Access::kNormal, [](std::string_view) {});
   }

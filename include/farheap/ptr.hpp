@@ -10,8 +10,13 @@
 #include <cstdint>
 #include <functional>
 #include <ranges>
+#include <span>
 #include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
 
+#include "farheap/detail/prefetched_visits.hpp"
 #include "farheap/object_id.hpp"
 #include "farheap/ref.hpp"
 
@@ -82,6 +87,22 @@ void prefetch(const Pointers& pointers, Access access = Access::kNormal) {
         return true;
       },
       access);
+}
+
+/// Copies of the objects, in order, with their misses overlapped. It throws as `load` does.
+template <std::ranges::contiguous_range Pointers>
+auto load_many(const Pointers& pointers, Access access = Access::kNormal) {
+  constexpr std::size_t kBatchPointers = 64;
+  const std::span<const std::ranges::range_value_t<Pointers>> all(pointers);
+  std::vector<std::remove_cvref_t<decltype(all[0].load())>> values;
+  values.reserve(all.size());
+  detail::visit_behind_prefetch(
+      all, kBatchPointers, [&](auto some) { farheap::prefetch(some, access); },
+      [&](std::size_t i) {
+        auto value = all[i].load(access);
+        values.push_back(std::move(value));
+      });
+  return values;
 }
 
 }  // namespace farheap

@@ -33,6 +33,7 @@
 #include "farheap/detail/addresses.hpp"
 #include "farheap/detail/as_bytes.hpp"
 #include "farheap/detail/codec_calls.hpp"
+#include "farheap/detail/culprit.hpp"
 #include "farheap/detail/parts.hpp"
 #include "farheap/enum.hpp"
 #include "farheap/object_id.hpp"
@@ -349,10 +350,37 @@ template <class T>
 concept Encoded = HasCodec<T> || (!Flat<T> && !Sequence<T> && std::is_class_v<T> &&
                                   !std::is_const_v<T> && detail::can_store_parts<T>());
 
+namespace detail {
+
+/// A part that cannot be moved, such as an atomic, keeps its whole from being assembled.
+template <class Part, class Whole, class... Enclosing>
+struct IsBlameless
+    : std::bool_constant<can_store_part<Part, Whole, Enclosing...>() &&
+                         (can_assemble<Whole>() ||
+                          std::is_move_constructible_v<std::remove_all_extents_t<Part>>)> {};
+
+struct StorableType {
+  static constexpr bool kCanBeStored = true;
+};
+
 template <class T>
-concept Storable = detail::or_else(
-    Flat<T> || Sequence<T> || Encoded<T>,
-    "this type needs a farheap::Codec: it holds a view or a raw pointer, or cannot be taken apart");
+consteval auto judge_storable() {
+  if constexpr (Flat<T> || Sequence<T> || Encoded<T>) {
+    return StorableType();
+  } else {
+    return find_culprit<IsBlameless, TypeThatCannotBeStored<T>, T>();
+  }
+}
+
+/// Compilers print the class that lacks `kCanBeStored`, and quote the line that asks for it.
+template <class T>
+using Verdict = decltype(judge_storable<T>());
+
+}  // namespace detail
+
+template <class T>
+concept Storable =
+    detail::or_else(detail::Verdict<T>::kCanBeStored, "it needs a Codec, or a type that has one");
 
 /// Equal keys must have equal bytes, which rules out floating point, padding and unordered sets.
 template <class T>

@@ -43,6 +43,33 @@ TEST_F(GroupBodyTest, MayLoopOverAListMapThatIsNotResident) {
   EXPECT_EQ(map.get(1), 100);
 }
 
+TEST_F(GroupBodyTest, AppendsToAListMapWithItsOtherWrites) {
+  auto map = heap().root<HashMap<int, int>>("map");
+  auto lists = heap().root<ListMap<int, int>>("lists");
+  lists.push_back(1, 0);
+  lists.push_back(3, 0);
+  std::vector<int> expected{0};
+  for (int i = 1; i < 400; ++i) expected.push_back(i);  // They fill several chunks.
+  const auto add = [&](Group& group) {
+    group.put(map, 1, 1);
+    for (int i = 1; i < 400; ++i) group.push_back(lists, 1, i);
+    group.push_back(lists, 2, 7);
+    EXPECT_EQ(lists.get(1), expected);
+    EXPECT_EQ(lists.count(2), 1);
+    EXPECT_EQ(lists.size(), 2);  // It is no part of the group.
+  };
+  EXPECT_THROW(heap().atomically([&](Group& group) {
+    add(group);
+    throw std::range_error("given up");
+  }),
+               std::range_error);
+  EXPECT_EQ(lists.count(1) + lists.count(2) + map.size(), 1);
+  heap().atomically(add);
+  lists.evict(1);
+  EXPECT_EQ(lists.get(1), expected);
+  EXPECT_EQ(lists.size(), 3);
+}
+
 TEST_F(GroupBodyTest, AValueThatGrowsStepByStepTakesLittleMemory) {
   auto map = heap().root<HashMap<int, std::string>>("map");
   const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };

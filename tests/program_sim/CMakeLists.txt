@@ -49,6 +49,8 @@ add_test(NAME ProgramSimulator.Exits COMMAND farheap-program-sim --exits --seeds
 add_test(NAME ProgramSimulator.KeyOrder
          COMMAND farheap-program-sim --mix key-order --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Chains COMMAND farheap-program-sim --mix chains --seeds ${seeds})
+add_test(NAME ProgramSimulator.IndexedRecords
+         COMMAND farheap-program-sim --mix indexed-records --seeds ${seeds})
 add_test(NAME ProgramSimulator.DroppedCalls
          COMMAND farheap-program-sim --mix dropped-calls --handovers --closes --exits --seeds
                  ${disk_seeds})

@@ -12,6 +12,10 @@
 #include "farheap/function_ref.hpp"
 #include "farheap/object_space.hpp"
 
+namespace farheap {
+class Group;
+}
+
 namespace farheap::detail {
 
 /// How elements lie end to end in a *run*: bare if they have one size, or each behind its length.
@@ -50,6 +54,8 @@ class KeyedLists {
   virtual ~KeyedLists() = default;
 
   virtual void append(std::string_view key, std::string_view run, std::uint64_t count) = 0;
+  /// The run has one element.
+  virtual void push_back(Group& group, std::string_view key, std::string_view run) = 0;
   virtual bool erase(std::string_view key) = 0;
   virtual void clear() = 0;
 

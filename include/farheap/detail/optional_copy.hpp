@@ -84,6 +84,9 @@ using CopyIfFound =
     std::conditional_t<std::is_constructible_v<T, OnlyTested> || !std::is_copy_constructible_v<T>,
                        const std::optional<T>, const optional_copies::OptionalCopy<T>>;
 
+template <class Field>
+using FieldIfFound = CopyIfFound<std::remove_const_t<FieldCopy<Field>>>;
+
 }  // namespace farheap::detail
 
 namespace std {  // NOLINT(cert-dcl58-cpp)

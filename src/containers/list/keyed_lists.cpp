@@ -3,7 +3,7 @@
 // The head alone says what the list holds, and its write pin is the list's lock. A chunk is saved
 // before any head that counts it, and erased after the head. So a crash leaves each list as it was
 // after some call, and at worst chunks that no head counts. The checkpoint tells when to look for
-// those.
+// those. A group writes a head together with its new chunk, and so leaves none.
 #include "farheap/detail/keyed_lists.hpp"
 
 #include <absl/container/inlined_vector.h>
@@ -19,10 +19,12 @@
 #include "containers/common/bytes_of.hpp"
 #include "containers/common/checkpoint.hpp"
 #include "farheap/detail/outside_group.hpp"
+#include "farheap/detail/plain_reads.hpp"
 #include "farheap/detail/shared_state.hpp"
 #include "farheap/detail/steps.hpp"
 #include "farheap/key_batch.hpp"
 #include "runtime/catalog/lost_keys.hpp"
+#include "runtime/groups/open_group.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 
 namespace farheap::detail {
@@ -35,6 +37,7 @@ using containers::Checkpoint;
 constexpr std::size_t kMostTailBytes = 512;
 constexpr std::size_t kMaxListKeyBytes = 1000;
 constexpr std::size_t kListChunksAhead = 32;
+constexpr std::size_t kKeysBesideGroup = 256;
 
 struct ListHead {
   /// Tells the list's chunks from those of an erased list with the same key.
@@ -133,6 +136,28 @@ class OpenLists final : public KeyedLists, public SharedState {
     WritePin head = space().write(head_key);
     if (!try_add_to_tail(head, run, count)) add_chunks(key, head, run, count);
   }
+  void push_back(Group& group, std::string_view key, std::string_view run) override {
+    require_open();
+    // The arguments may lie in objects that the group lets go of.
+    const ListKey head_key = ListKey::of_head(key);
+    const std::string element(run);
+    const std::string stored(group.read_bytes(space(), head_key).value_or(std::string_view()));
+    ListHead head = ListHead::of(stored);
+    ++head.elements;
+    std::string tail = std::string(ListHead::tail_of(stored)) + element;
+    try {
+      if (tail.size() > kMostTailBytes) {
+        if (head.chunks == 0) head.generation = random_id();
+        const ListKey::Place place{head.generation, head.chunks++};
+        group.put_bytes(space(), ListKey::of_chunk(ListKey::key_in(head_key), place), tail);
+        tail.clear();
+      }
+      group.put_bytes(space(), head_key, std::string(bytes_of(head)) + tail);
+    } catch (const Error&) {
+      unwrap(group).fail(std::current_exception());  // Or a chunk could go without its head.
+      throw;
+    }
+  }
   bool erase(std::string_view key) override {
     require_outside_group();
     unwrap(space()).check_writable();
@@ -161,7 +186,7 @@ class OpenLists final : public KeyedLists, public SharedState {
   std::uint64_t count(std::string_view key) const override { return read_head(key).elements; }
   bool try_read(std::string_view key, Access access, Take take) const override {
     require_open();
-    const std::string stored(space().read(ListKey::of_head(key), access).bytes());
+    const std::string stored(read_plainly(space(), ListKey::of_head(key), access).bytes());
     const ListHead head = ListHead::of(stored);
     std::string run;
     for (std::uint64_t number = 0, asked = 0; number < head.chunks; ++number) {
@@ -173,7 +198,8 @@ class OpenLists final : public KeyedLists, public SharedState {
         }
         fetch_ahead(ahead, access);
       }
-      ReadPin chunk = space().read(ListKey::of_chunk(key, {head.generation, number}), access);
+      ReadPin chunk =
+          read_plainly(space(), ListKey::of_chunk(key, {head.generation, number}), access);
       if (!chunk && read_head(key).generation != head.generation) return false;
       if (!chunk) throw DataLost("a part of this list is not in the pool; erase its key");
       run = chunk.bytes();
@@ -184,9 +210,28 @@ class OpenLists final : public KeyedLists, public SharedState {
     return true;
   }
   void for_each_key(FunctionRef<bool(std::string_view)> visit) const override {
-    for (ObjectScan scan = scan_keys(); scan.next();) {
-      if (!ListKey::is_head(scan.key()) || !scan.still_exists()) continue;
-      if (!visit(ListKey::key_in(scan.key()))) return;
+    ObjectScan scan = scan_keys();
+    const auto find_head = [&] {
+      while (scan.next()) {
+        if (ListKey::is_head(scan.key()) && scan.still_exists()) return true;
+      }
+      return false;
+    };
+    runtime::OpenGroup* const group = runtime::OpenGroup::around_read_of(unwrap(space()));
+    if (group == nullptr) {
+      while (find_head()) {
+        if (!visit(ListKey::key_in(scan.key()))) return;
+      }
+      return;
+    }
+    // A scan is no part of a group, which lets go of its heads meanwhile.
+    for (std::vector<std::string> keys;; keys.clear()) {
+      group->step_out([&] {
+        while (keys.size() < kKeysBesideGroup && find_head()) {
+          keys.emplace_back(ListKey::key_in(scan.key()));
+        }
+      });
+      if (!std::ranges::all_of(keys, visit) || keys.size() < kKeysBesideGroup) return;
     }
   }
   void prefetch(std::span<const std::string_view> keys) const override {
@@ -206,7 +251,7 @@ class OpenLists final : public KeyedLists, public SharedState {
  private:
   ListHead read_head(std::string_view key) const {
     require_open();
-    return ListHead::of(space().read(ListKey::of_head(key)).bytes());
+    return ListHead::of(read_plainly(space(), ListKey::of_head(key)).bytes());
   }
   ObjectScan scan_keys() const {
     require_open();

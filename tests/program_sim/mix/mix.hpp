@@ -108,7 +108,8 @@ class Mix {
 };
 
 /// No seed picks these by itself, since that would change what every seed picks.
-inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls", "key-order", "chains"};
+inline constexpr std::array kMixesOnlyByName{"loop", "dropped-calls", "key-order", "chains",
+                                             "indexed-records"};
 
 template <class Kind>
 struct ListedMix {

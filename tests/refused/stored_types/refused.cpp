@@ -54,6 +54,19 @@ struct Current {
   std::atomic<const Base*> base;
 };
 
+struct Counted {
+  std::string name;
+  std::atomic<int> times_seen;
+};
+struct Labelled {
+  int number;
+  std::string_view label_view;
+};
+struct Shelf {
+  std::string name;
+  std::vector<Labelled> items;
+};
+
 #if defined(DECODES_A_STRING)
 template <>
 struct farheap::Codec<Order> {
@@ -123,6 +136,10 @@ void use(farheap::Heap& heap) {
   heap.root<MapOf<Current>>("a");
 #elif defined(DECODES_A_STRING) || defined(ENCODES_INTO_A_COPY) || defined(PRIVATE_CODEC)
   heap.temporary<MapOf<Order>>();
+#elif defined(ATOMIC_FIELD)
+  heap.root<MapOf<Counted>>("a");
+#elif defined(NESTED_VIEW)
+  heap.make<Shelf>();
 #elif defined(CODEC_OF_STRING)
   heap.root<MapOf<std::string>>("a");
 #elif defined(HIDDEN_OWNER)
