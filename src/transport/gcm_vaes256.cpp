@@ -53,8 +53,8 @@ constexpr std::size_t kHashPowers = (2 * kPairsInStride) + 1;
 
 /// GCC would copy what it knows to be short by `rep movs`, which takes longer than the cipher.
 inline void copy_short(char* to, const char* from, std::size_t bytes) {
-  __asm__("" : "+r"(bytes));
-  std::copy_n(from, bytes, to);
+  __asm__("" : "+r"(from), "+r"(bytes));
+  if (bytes != 0) std::memcpy(to, from, bytes);
 }
 
 /// A sum of carry-less products, by Karatsuba's rule.
