@@ -54,6 +54,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Where do the slowest misses wait? | [slowest-misses](slowest-misses.md) |
 | How is a scan noticed with no hints? | [prefetching](prefetching.md) |
 | How can a chain of pointers cost one round trip? | [following-pointers](following-pointers.md) |
+| How can a chain that was made apart cost one round trip? | [servers-follow-pointers](servers-follow-pointers.md) |
 | What if a path loses datagrams? | [bad-paths](bad-paths.md) |
 | How are retries kept from feeding an overload? | [overload](overload.md) |
 

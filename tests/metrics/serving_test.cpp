@@ -18,6 +18,7 @@
 #include "farheap/unique_ptr.hpp"
 #include "runtime/api/metrics_ports.hpp"
 #include "transport/endpoint.hpp"
+#include "transport/socket.hpp"
 
 namespace shop {
 
@@ -241,6 +242,26 @@ TEST_F(ServingTest, ABadAddressIsRefusedBeforeTheHeapIsTakenOver) {
   owner.close();
 }
 
+TEST_F(ServingTest, AHandoverTakesThePortOnceTheLastOwnerHasLeftIt) {
+  const Heap last_owner = Heap::open("test");
+  const transport::Endpoint endpoint = transport::Endpoint::parse(port.address());
+  FileDescriptor last_owners_port = transport::open_socket(endpoint, SOCK_STREAM);
+  transport::set_option(last_owners_port, SOL_SOCKET, SO_REUSEADDR, 1);
+  transport::bind_socket(last_owners_port, endpoint);
+  ASSERT_EQ(listen(last_owners_port.get(), 1), 0);
+
+  HeapOptions asking = options();
+  asking.ask_for_handover = true;
+  const Heap heap = Heap::open("test", asking);
+  last_owners_port = {};
+  const Instant deadline = Clock::now() + std::chrono::seconds(60);
+  while (!ask("")) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(value(scrape(), "program_budget_bytes"), 64 * kMiB);
+}
+
 TEST_F(ServingTest, LeavesSigpipeAloneAndOutlivesClientsThatMisbehave) {
   const auto before = std::signal(SIGPIPE, SIG_DFL);
   const Heap heap = Heap::open("test", options());
@@ -310,7 +331,8 @@ TEST(MetricsPortTest, DoesNotKeepAProcessFromEndingWithItsLastThread) {
   on_new_thread([&] {
     child = fork();
     if (child == 0)
-      per_process<std::shared_ptr<void>>() = runtime::open_metrics_port(port.address());
+      per_process<std::shared_ptr<void>>() =
+          runtime::open_metrics_port({.metrics_listen = port.address()});
   });
   ASSERT_GT(child, 0);
   int status = -1;

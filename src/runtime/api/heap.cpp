@@ -222,7 +222,7 @@ std::shared_ptr<CoreHeap> open_to_read(const std::shared_ptr<runtime::Engine>& e
                                        std::string_view name, const HeapOptions& options,
                                        protocol::HeapId other_than) {
   const Uncancellable uncancellable;
-  auto port = runtime::open_metrics_port(options.metrics_listen);
+  auto port = runtime::open_metrics_port(options);
   auto reading = std::make_unique<runtime::Reading>(options);
   auto opened = make_shared_in_process<CoreHeap>(engine, name, reading->options(),
                                                  &runtime::Catalog::make, other_than);
@@ -285,7 +285,7 @@ Heap Heap::open(std::string_view name, const HeapOptions& options) {
   const Duration interval = client::checked_duration("flush_interval", options.flush_interval);
   const Runtime runtime = options.runtime ? *options.runtime : Runtime::process_default();
   // First, so that a bad address takes the heap from nobody.
-  auto port = runtime::open_metrics_port(options.metrics_listen);
+  auto port = runtime::open_metrics_port(options);
   auto opened =
       make_shared_in_process<CoreHeap>(runtime.engine(), name, options, &runtime::Catalog::make);
   start_using(opened, std::move(port));

@@ -8,6 +8,7 @@
 
 #include "base/fork.hpp"
 #include "farheap/errors.hpp"
+#include "farheap/heap.hpp"
 #include "runtime/api/heap_series.hpp"
 #include "runtime/api/page_server.hpp"
 #include "runtime/heap/core_heap.hpp"
@@ -19,9 +20,11 @@ namespace {
 // A heap that has been removed is in no scrape.
 class ServedHeaps {
  public:
-  explicit ServedHeaps(const transport::Endpoint& endpoint)
-      : server_(endpoint, {"/metrics", "text/plain; version=0.0.4; charset=utf-8",
-                           [this] { return scrape(); }}) {}
+  ServedHeaps(const transport::Endpoint& endpoint, IfInUse if_in_use)
+      : server_(
+            endpoint, if_in_use,
+            {"/metrics", "text/plain; version=0.0.4; charset=utf-8", [this] { return scrape(); }}) {
+  }
 
   void add(CoreHeap& heap) {
     const std::lock_guard lock(mutex_);
@@ -59,9 +62,9 @@ struct MetricsPorts {
 
 class MetricsPort {
  public:
-  explicit MetricsPort(const transport::Endpoint& endpoint) {
+  MetricsPort(const transport::Endpoint& endpoint, IfInUse if_in_use) {
     const std::lock_guard lock(ports_.mutex);
-    port_ = ports_.by_address.try_emplace(endpoint.to_string(), endpoint).first;
+    port_ = ports_.by_address.try_emplace(endpoint.to_string(), endpoint, if_in_use).first;
     ++port_->second.shares;
   }
   MetricsPort(const MetricsPort&) = delete;
@@ -83,11 +86,13 @@ class MetricsPort {
   const CoreHeap* heap_ = nullptr;
 };
 
-std::shared_ptr<MetricsPort> open_metrics_port(const std::string& address) {
-  if (address.empty()) return nullptr;
-  const transport::Endpoint endpoint = transport::Endpoint::parse(address);
+std::shared_ptr<MetricsPort> open_metrics_port(const HeapOptions& options) {
+  if (options.metrics_listen.empty()) return nullptr;
+  const transport::Endpoint endpoint = transport::Endpoint::parse(options.metrics_listen);
   if (endpoint.port() == 0) throw InvalidArgument("metrics_listen needs a port other than zero");
-  return make_shared_in_process<MetricsPort>(endpoint);
+  // The owner that is asked to leave may have the same settings, and the same machine.
+  return make_shared_in_process<MetricsPort>(
+      endpoint, options.ask_for_handover ? IfInUse::kWait : IfInUse::kThrow);
 }
 
 void serve_metrics(std::shared_ptr<MetricsPort> port, CoreHeap& heap) {

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <memory>
-#include <string>
+
+namespace farheap {
+struct HeapOptions;
+}  // namespace farheap
 
 namespace farheap::runtime {
 
@@ -10,8 +13,8 @@ class CoreHeap;
 /// One heap's share in a port, which is open for as long as any exists.
 class MetricsPort;
 
-/// Null for an empty address. Throws `InvalidArgument` if it cannot listen there.
-std::shared_ptr<MetricsPort> open_metrics_port(const std::string& address);
+/// Null if they have no address. Throws `InvalidArgument` if it cannot listen there.
+std::shared_ptr<MetricsPort> open_metrics_port(const HeapOptions& options);
 /// Until the heap closes, or is opened again. The heap keeps the share.
 void serve_metrics(std::shared_ptr<MetricsPort> port, CoreHeap& heap);
 

@@ -14,7 +14,6 @@
 #include <chrono>
 #include <csignal>
 #include <exception>
-#include <new>
 #include <string_view>
 #include <utility>
 
@@ -38,13 +37,14 @@ struct PageThreads {
   std::atomic<int> ended{0};
 };
 
-FileDescriptor listen_at(const transport::Endpoint& endpoint) {
+FileDescriptor listen_at(const transport::Endpoint& endpoint, IfInUse if_in_use) {
   FileDescriptor socket = transport::open_socket(endpoint, SOCK_STREAM);
   if (!socket) throw_errno<InvalidArgument>("cannot make a socket to listen on");
   transport::set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  transport::bind_socket(socket, endpoint);
-  if (listen(socket.get(), SOMAXCONN) != 0) {
+  if (bind(socket.get(), endpoint.address(), endpoint.address_length()) != 0 ||
+      listen(socket.get(), SOMAXCONN) != 0) {
     const int error = errno;
+    if (error == EADDRINUSE && if_in_use == IfInUse::kWait) return {};
     throw_errno<InvalidArgument>("cannot listen on " + endpoint.to_string(), error);
   }
   return socket;
@@ -69,8 +69,12 @@ Background::Census PageServer::census() {
   return {.begun = threads.begun, .ended = threads.ended};
 }
 
-PageServer::PageServer(const transport::Endpoint& endpoint, Page page)
-    : page_(std::move(page)), listener_(listen_at(endpoint)), stop_(make_event()) {
+PageServer::PageServer(const transport::Endpoint& endpoint, IfInUse if_in_use, Page page)
+    : page_(std::move(page)),
+      endpoint_(endpoint),
+      listener_(listen_at(endpoint, if_in_use)),
+      stop_(make_event()),
+      is_accept_failing_(!listener_) {
   // The thread inherits this mask, so it never takes a signal that the program is waiting for.
   sigset_t all;
   sigset_t previous;
@@ -89,7 +93,7 @@ PageServer::~PageServer() {
   eventfd_write(stop_.get(), 1);
   thread_.join();
   // A child that was just forked may not have closed its copy yet.
-  shutdown(listener_.get(), SHUT_RDWR);
+  if (listener_) shutdown(listener_.get(), SHUT_RDWR);
 }
 
 void PageServer::run() {
@@ -117,6 +121,8 @@ bool PageServer::await_work() {
 
 void PageServer::accept_client() try {
   const Uncancellable uncancellable;
+  if (!listener_) listener_ = listen_at(endpoint_, IfInUse::kWait);
+  if (!listener_) return;
   FileDescriptor socket = FileDescriptor::close_on_fork([this] {
     const int fd = accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     is_accept_failing_ = fd < 0 && errno != EAGAIN && errno != ECONNABORTED;
@@ -129,7 +135,7 @@ void PageServer::accept_client() try {
     clients_.erase(silent != clients_.end() ? silent : clients_.begin());
   }
   clients_.push_back({std::move(socket), Clock::now() + kTimePerClient});
-} catch (const std::bad_alloc&) {
+} catch (const std::exception&) {
   is_accept_failing_ = true;
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <list>
 #include <string>
@@ -16,6 +17,8 @@
 #include "transport/endpoint.hpp"
 
 namespace farheap::runtime {
+
+enum class IfInUse : std::uint8_t { kThrow, kWait };
 
 class PageServer {
  public:
@@ -29,8 +32,8 @@ class PageServer {
   /// Of this process's servers' threads.
   static Background::Census census();
 
-  /// Throws `InvalidArgument` if it cannot listen there.
-  PageServer(const transport::Endpoint& endpoint, Page page);
+  /// Throws `InvalidArgument` if it cannot listen there. Its thread does any waiting.
+  PageServer(const transport::Endpoint& endpoint, IfInUse if_in_use, Page page);
   PageServer(const PageServer&) = delete;
   PageServer& operator=(const PageServer&) = delete;
   /// Waits for a page that is being made, but for no client.
@@ -54,10 +57,11 @@ class PageServer {
   std::string reply_to(const std::string& request) const;
 
   const Page page_;
-  const FileDescriptor listener_;
+  const transport::Endpoint endpoint_;
+  FileDescriptor listener_;  // Empty while another process has the address.
   const FileDescriptor stop_;
   std::list<Client> clients_;  // Oldest first.
-  bool is_accept_failing_ = false;
+  bool is_accept_failing_;
   std::thread thread_;
 };
 
