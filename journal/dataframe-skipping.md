@@ -54,3 +54,8 @@ A filtered sum that can skip nothing took 5.7 to 7.7 ms in C++. The code from be
 The aim was DuckDB's own time from all four, and the last two miss it. On a busy machine, DuckDB took 4.0 to 7.3 ms for a pyarrow dataset in RAM that
 held only that hour, against 0.9 to 1.8 for its own table, so its way into Python costs more than the whole aim. Polars took 1.3 to 8.5 ms for that
 dataset, and `lazy()` runs one such scan to learn the filter. `trips.filter(...)` avoids both.
+
+## Checks
+
+`skipping_test` compares 1,000 random filters with the same conditions as computed columns. It fails if a tie of string ranks decides, or if -0.0 has a rank of its own.
+A program on the real 0.6.0 library and this one also took turns to append to one frame, seven times and to 5 million rows. Ranges all through it were right after each. That was done once, and is no test.

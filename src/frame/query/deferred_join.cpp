@@ -157,7 +157,8 @@ void DeferredJoin::finish(const QueryOptions& reader) {
 std::optional<Source> DeferredJoin::first_rows(std::uint64_t left_rows,
                                                const QueryOptions& reader) {
   const std::scoped_lock lock(mutex_);
-  if (!sides_) return std::nullopt;
+  // Counting the left side's rows would run all columns of a join there.
+  if (!sides_ || left_rows == UINT64_MAX) return std::nullopt;
   if (left_rows > left_rows_done_) {
     if (left_rows > rows_of(sides_->left, reader).extent.rows / kLeastSlices) return std::nullopt;
     run_slice(left_rows, reader);
