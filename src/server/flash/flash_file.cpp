@@ -12,6 +12,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "base/check.hpp"
 #include "base/mapping.hpp"
@@ -46,6 +47,8 @@ class Ring final : public FlashQueue {
     const std::uint64_t offset = kFlashPageBytes + request.offset;
     request.is_write ? ::io_uring_prep_write(entry, file_, request.bytes.data(), bytes, offset)
                      : ::io_uring_prep_read(entry, file_, request.bytes.data(), bytes, offset);
+    // A write updates the file's time, which can wait for the file system's journal.
+    if (request.is_write) ::io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     ::io_uring_sqe_set_data64(entry, request.tag);
     wanted_bytes_[request.tag] = static_cast<int>(bytes);
   }
@@ -92,6 +95,8 @@ FlashFile::FlashFile(const std::filesystem::path& path, std::uint64_t bytes)
     if (errno != EWOULDBLOCK) throw_errno<InvalidArgument>("cannot lock " + name);
     throw InvalidArgument(name + " is in use by another server");
   }
+  // Or a read could wait for the file system's journal. Only the file's owner may ask for this.
+  std::ignore = ::fcntl(file_.get(), F_SETFL, O_DIRECT | O_NOATIME);
   const Mapping page(kFlashPageBytes, Mapping::Pages::kSmall);
   if (::pread(file_.get(), page.data(), kFlashPageBytes, 0) < 0)
     throw_errno<InvalidArgument>("cannot read " + name);

@@ -41,6 +41,7 @@ class RecordWriter {
   bool is_busy() const { return !batches_.empty() && batches_.front().attempts != 0; }
   std::optional<Ended> ended() const;
   void pop_ended();
+  std::int64_t batch_count() const { return static_cast<std::int64_t>(next_tag_); }
 
   // These are for any thread.
   std::uint64_t written_bytes() const { return written_bytes_.load(std::memory_order_relaxed); }

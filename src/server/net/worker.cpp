@@ -53,9 +53,10 @@ Worker::Worker(WorkerGroup& group, std::size_t index, const transport::Endpoint&
       port_watcher_(loop_, port_.socket().fd(), [this](auto /*events*/) { wake_up(); }),
       replica_(group.holdings, index, group.agents, *this),
       pacer_(counts_,
-             [&group] {
+             [this, &group] {
                return Pacer::Usage::of_this_thread(
-                   group.control->slices() + (group.disk != nullptr ? group.disk->slices() : 0));
+                   group.control->slices() + (group.disk != nullptr ? group.disk->slices() : 0) +
+                   (lane_.flash() != nullptr ? lane_.flash()->kernel_slices() : 0));
              }),
       prefaulter_(group.holdings.store().pages()),
       link_memory_(loop_, group.holdings.store().budget(), counts_,

@@ -27,6 +27,9 @@ struct LaneFlash {
 
   explicit LaneFlash(FlashSpace& of) : space(of), reader(of), writer(of) {}
 
+  /// The kernel's threads may take the worker's core to start a write, and to end it.
+  std::int64_t kernel_slices() const { return 2 * writer.batch_count(); }
+
   FlashSpace& space;
   RecordReader reader;
   RecordWriter writer;
