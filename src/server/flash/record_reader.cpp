@@ -6,9 +6,6 @@ namespace farheap::server {
 namespace {
 
 constexpr std::uint64_t kWalkReadBytes = std::uint64_t{32} << 10;
-/// Workers share a drive. Once its queue is full, single reads wait behind theirs, and the kernel
-/// starts threads that take the workers' cores.
-constexpr std::size_t kMostWalkReads = 8;
 constexpr std::uint8_t kMostReadAttempts = 3;
 constexpr Duration kLongestFlashRead = std::chrono::milliseconds(500);
 
@@ -67,10 +64,10 @@ RecordReader::Read* RecordReader::find_or_start(Range range, Access access) {
   if (found != by_range_.end() && found->second->block_use == block_use) return found->second;
 
   // Walks leave room for single reads, and all leave what has ended time to be used.
-  const bool is_walk = access == Access::kInWalk;
+  const std::size_t share = access == Access::kInWalk ? 4 : 1;
   const std::size_t bytes = range.second - range.first;
-  if (under_way_ >= (is_walk ? kMostWalkReads : FlashQueue::kMostUnderWay) ||
-      bytes_under_way_ >= kBufferBytes / (is_walk ? 8 : 2)) {
+  if (under_way_ >= FlashQueue::kMostUnderWay / share ||
+      bytes_under_way_ >= kBufferBytes / 2 / share) {
     return nullptr;
   }
   std::uint64_t position = next_position_;
