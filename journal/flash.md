@@ -1,1 +1,62 @@
 # Second copies on flash
+
+## The problem
+
+People choose far memory to save RAM, and the pool took 2.5 B of it for each byte of 256 B values. Half of that is a second copy which is hardly read. P1 asks for two servers and not for a sync, so that copy can lie in a scratch file which no restart reads. There is then no new durable state, and nothing to migrate.
+
+## The design
+
+An object whose value has spilled is a *stub*: its header and key, 32 B with a key of one word. Versions, tails, tombstones, drops and credit stay in RAM, as they were. `flash_space.hpp` has the three invariants.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Where do values go? | Blocks of 4 MiB, in the order of a walk | RocksDB: a probe made 0.11 M overwrites a second on a core, against 0.95 M for stubs in the real table. |
+| When does a value spill? | A background walk spills a table's saved values, once that frees 8 B for each of its objects. The write path has no hook, and a key that is written again before the walk costs no write. | Spilling as the watermark passes, into an open block for each slice of 16 to 32 MiB. It was the first plan, and needs a second table of slices, and reads from open blocks. |
+| How is a block cleaned? | The same walk writes again what is left in blocks under a third full. Nothing on flash says whose it is. | Reading a block and looking each record up: that needs keys on flash, and a table for each. |
+| When is a block free? | Each stub holds its record, wherever it lies, and lets go when its slot is freed. | Freeing by the watermark, with exceptions for snapshots, dropped tables and rollbacks. That was where bugs were expected, and counting removes the cases. |
+| How does a reader wait? | `Lane::load` gives an ordinary object, or null. The reader steps back and looks the key up again later. So a reply is encoded by the code that it always was, and `visit_value` checks that it never meets a stub. | A type for loaded objects, which would have touched every caller and test. |
+| Is a stub sound? | Until a read of it fails. That sets a mark, and today's mending does the rest. | |
+| A drive that hangs | After 0.5 to 1 s, readers are sent to the other copy. | Exiting: a stall that two servers share would lose both copies. |
+| A drive that fails | The server exits once 32 stretches in a row have failed. | |
+| How does a program know? | A mark in the IDs of the server's channels. | A mark in the server's ID, which a `data_dir` fixes for good. |
+
+The ledger scales the memory that cannot spill up to the capacity, so `PoolFull` comes in time for values under 64 B too.
+
+One path waits for flash, for about 0.1 s at most: a server with a `data_dir` that takes back a corrupt, unsaved write must log the value before it. Values over 1 MiB stay in RAM. Where io_uring is forbidden, a server with a `flash_file` refuses to start.
+
+## What went wrong
+
+| First try | What happened | Now |
+|---|---|---|
+| Placement as it was | A heap has its preferred copies on four servers, and its second copies on four others. With one heap, four servers would spill and four stand empty. This was seen in the code, and not run. | In a pool with flash, each of a heap's eight servers has both roles. |
+| The leader swapped copies until something had spilled | A load made servers hot, so copies were swapped while all was still in RAM. That is the likely cause of two runs at 0.74 and 0.37 M/s, with misses of 3.5 and 6.3 ms, though only a smaller run was traced. | It never swaps towards a server that may spill. |
+| Memory was judged by the pages held | Spilling leaves holes, and a page is free only once it is compacted. One server went on until it was 58% full, with its preferred copies on flash. | It is judged as it will be after compaction, and a hurried spiller compacts too. |
+| A heap that was only being written counted as idle | Its preferred copies then spill from 88%, which a load reaches. That is the likely cause of the two worst runs with 8 reads below, which made over a million reads of flash. | Writes count as use too. |
+| Unspillable memory was added to the ledger's overhead | The limit on tombstones goes by the slack, and missed it. `Bound.TombstonesLeaveHalfOfTheRoomToOthers` failed with everything spilled. | It lowers the slack itself. |
+
+## Figures
+
+Eight servers with one core each shared one virtual disk, which other work used too. Alone, it gave 1.9 to 2.1 GB/s in order, 108,000 random reads a second, and one read in 68 µs. So these runs are far harsher on reads than a drive for each server. No answer was wrong, but the main job's last pass over every key was left out.
+
+`main-job --flash --flash-per-byte 2.9 --turnovers 1 --skip-check`, for 15 s:
+
+| Run | Pool RAM for each byte | p99, µs | p99.9, µs | Bad seconds |
+|---|---|---|---|---|
+| 2 M/s, with no flash | 2.480 | 102 | 189 | 0 |
+| 2 M/s, with 64 reads under way for walks | 1.500, 1.499, 1.503 | 155, 127, 286 | 1,252; 550; 4,006 | 1, 0, 13 |
+| 2 M/s, with 8 | 1.501, 1.520, 1.521 | 417; 4,136,236; 295,818 | | 12, 15, 15 |
+| 4 M/s, with 64, for 8 and 12 s | | 29,858; 17,177 | 43,361; 35,536 | All |
+
+- **The goal of three runs in three is missed:** one held. Flat out, it made 12.2 M/s.
+- A profile at 4 M/s showed the disk's queue full of the cleaning's reads, and thirty of the kernel's threads on one worker's core. Hedged reads wait in that queue. Fewer reads under way did not help ("Let a worker's walks have only eight reads of flash under way", removed by "Go back to 64 reads of flash for walks"). The next thing to try is to pace the cleaning by the rate of writes. Writes were also handed to the kernel's threads, since they can wait for a file system's journal, and the pacer now allows for those threads. Neither had a clear effect by itself: a run then had a p99 of 167 µs, and 2 bad seconds of 12.
+- **After a server's death** (`failure@2e6 --memory-per-byte 1.9`, with 64), all 15 remaining seconds were slow, with a p99 of 0.9 to 34 ms. 293,000 objects of the dead server's 3.3 million were then still to be promoted. The longest query took 39 ms. With no flash, a death costs at most two seconds.
+- **Writes.** The first run wrote 8.3 GB for about 8.4 GB of saved values, load included. Runs at 4 to 12 M/s wrote about 9 GB for 9 GB of overwrites. `Flash.OverwritesWriteUnderTwoBytesForEachAndStayWithinTheFile` holds uniform overwrites under 2 B.
+- **A dataframe of 2 GiB** on servers with a `memory` of 512 MiB in all (`dataframe --flash --data 2GiB --servers 4 --memory-per-byte 0.25 --flash-per-byte 4`) took 1.2 to 1.6 s for each of seven steps. That is 1.3 to 1.7 GB/s, beside the disk's 2.0.
+
+## The customer's bill
+
+At 1.50 B in place of 2.48, a server of `sizing.md` needs 60% of its 8.3 TB. That is 5.1 TB, with a `memory` of 4.6 TB. It spills about 1.35 M objects a second, which is 48 TB a day at the 1.6 B that cleaning allows at worst, and so two drives of 12.8 TB. These are estimates. Flash pays if it costs under an eighth of RAM, byte for byte.
+
+## Tests
+
+`farheap-sim --flash`, `farheap-chaos --flash` and `FARHEAP_TEST_SPILLS=1` spill every value, of any size. Requests to flash then fail, give another block's bytes or are held for up to 20 ms, each in 2 to 5% of cases, and a third of the simulator's seeds have a file of only four blocks. Those faults pass when the request is made again. Lasting ones come from the simulator's corruptions, which strike the record, and from `flash_test.cpp`.

@@ -236,13 +236,14 @@ TEST_F(ShortMemory, SecondCopiesSpillFirstAndArePromotedOncePreferred) {
   EXPECT_EQ(stubs(kHeap), 0U);
   EXPECT_GT(stubs(kHeap + 1), 500U);
 
+  for (int reports = 0; reports < 2; ++reports) server(1).holdings.find(kHeap)->take_traffic();
   set_members({{1}, {2}});
   publish();
   TestOwner owner = owner_at(1);
   ASSERT_TRUE(owner.read("1"));
   run_for(5s);
   EXPECT_EQ(stubs(kHeap + 1), 0U);
-  EXPECT_GT(stubs(kHeap), 500U) << "a heap that nobody reads makes way";
+  EXPECT_GT(stubs(kHeap), 500U) << "an idle heap makes way";
   expect_all(first_);
 }
 

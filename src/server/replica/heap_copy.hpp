@@ -69,11 +69,11 @@ class HeapCopy {
   void count_page() { pages_.fetch_add(1, std::memory_order_relaxed); }
   /// The sums since the last call.
   protocol::Traffic take_traffic() {
-    was_read_ = reads_ != 0 || pages_ != 0;
+    was_in_use_ = has_traffic();
     return {reads_.exchange(0), writes_.exchange(0), pages_.exchange(0)};
   }
-  /// Whether it has been read since the call of `take_traffic` before the last.
-  bool is_being_read() const { return was_read_ || reads_ != 0 || pages_ != 0; }
+  /// Whether it has been read or written since the call of `take_traffic` before the last.
+  bool is_in_use() const { return was_in_use_ || has_traffic(); }
   /// Starts to load what every report on the server touches here.
   void prefetch_for_reports() const {
     prefetch_for_write(this);
@@ -124,6 +124,7 @@ class HeapCopy {
   void reserve_for_owner();
   void cancel_unusable_credit();
   bool has_journal() const;
+  bool has_traffic() const { return reads_ != 0 || writes_ != 0 || pages_ != 0; }
 
   const protocol::HeapId id_;
   std::atomic<protocol::Epoch> owner_epoch_{0};           // Zero once the heap is removed.
@@ -133,7 +134,7 @@ class HeapCopy {
   std::atomic<std::uint64_t> reads_{0};
   std::atomic<std::uint64_t> writes_{0};
   std::atomic<std::uint64_t> pages_{0};
-  std::atomic<bool> was_read_{false};
+  std::atomic<bool> was_in_use_{false};
 
   alignas(kCacheLineBytes) Ledger& ledger_;
   Store& store_;

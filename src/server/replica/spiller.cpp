@@ -97,7 +97,7 @@ bool Spiller::begin_next_copy() {
   const FlashPass::Totals totals = pass_.take_totals();
   round_.moved_bytes += totals.spilled_bytes + totals.promoted_bytes;
   if (round_.rank == Rank::kSecond) round_.bytes_from_seconds += totals.spilled_bytes;
-  if (round_.rank == Rank::kRead) round_.preferred_stubs += totals.stubs;
+  if (round_.rank == Rank::kInUse) round_.preferred_stubs += totals.stubs;
   if (round_.next_heap == round_.heaps->size()) return false;
 
   const std::shared_ptr<HeapCopy>& heap = (*round_.heaps)[round_.next_heap];
@@ -113,7 +113,7 @@ bool Spiller::begin_next_copy() {
     const auto first = std::ranges::find_if(members, &protocol::Member::complete);
     const bool is_preferred = first != members.end() && first->server == holdings_.self();
     round_.rank = Rank::kSecond;
-    if (is_preferred) round_.rank = heap->is_being_read() ? Rank::kRead : Rank::kUnread;
+    if (is_preferred) round_.rank = heap->is_in_use() ? Rank::kInUse : Rank::kIdle;
     ++round_.copies;
     pass_.begin(heap, shard);
     return true;

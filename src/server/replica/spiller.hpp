@@ -1,6 +1,6 @@
 // Decides which of one worker's share of the copies lie on flash, in rounds over all of them.
 //
-// As memory fills, second copies spill first, then the preferred copies of heaps that nobody reads,
+// As memory fills, second copies spill first, then the preferred copies of idle heaps,
 // and then the rest. A preferred copy is promoted while there is room. Each kind is promoted only
 // below the level at which it spills, so nothing goes back and forth. With memory to spare, it
 // writes nothing.
@@ -24,7 +24,7 @@ class Spiller {
   bool step();
 
  private:
-  enum class Rank : std::uint8_t { kSecond, kUnread, kRead };
+  enum class Rank : std::uint8_t { kSecond, kIdle, kInUse };
 
   std::uint64_t memory_percent() const;
   FlashPass::Orders orders() const;

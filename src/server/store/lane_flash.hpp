@@ -35,7 +35,7 @@ struct LaneFlash {
   RecordWriter writer;
   Share spilled_bytes;    // The values of all stubs.
   Share spillable_bytes;  // The values in tables that are of a size to spill.
-  Share preferred_stubs;  // In the copies that are being read, as of the last round.
+  Share preferred_stubs;  // In preferred copies of heaps in use, as of the last round.
   Share unreadable_values;
 };
 
