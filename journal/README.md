@@ -51,6 +51,9 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Whose socket does a read use? | [kept-lanes](kept-lanes.md) |
 | How does a pipeline's miss avoid shared state? | [own-fetches](own-fetches.md) |
 | How many servers should a program ask? | [read-requests](read-requests.md) |
+| What does a request cost call by call, and would io_uring help? | [cost-of-a-request](cost-of-a-request.md) |
+| Why do two cores miss the budget at 2 M/s? | [two-cores](two-cores.md) |
+| Why are tasks no faster, and which lanes earn their keep? | [task-misses](task-misses.md) |
 | Where do the slowest misses wait? | [slowest-misses](slowest-misses.md) |
 | How is a scan noticed with no hints? | [prefetching](prefetching.md) |
 | How can a chain of pointers cost one round trip? | [following-pointers](following-pointers.md) |
@@ -122,6 +125,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Decision | Entry |
 |---|---|
 | Row groups, or an object for each column? | [dataframe-layout](dataframe-layout.md) |
+| How do filters skip rows? | [dataframe-skipping](dataframe-skipping.md) |
 | How do sort, group-by and join run? | [dataframe-operators](dataframe-operators.md) |
 | When does a join run? | [dataframe-deferred-joins](dataframe-deferred-joins.md) |
 | How do long rows stay within the budget? | [dataframe-long-rows](dataframe-long-rows.md) |
