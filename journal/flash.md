@@ -31,7 +31,7 @@ One path waits for flash, for about 0.1 s at most: a server with a `data_dir` th
 | Placement as it was | A heap has its preferred copies on four servers, and its second copies on four others. With one heap, four servers would spill and four stand empty. This was seen in the code, and not run. | In a pool with flash, each of a heap's eight servers has both roles. |
 | The leader swapped copies until something had spilled | A load made servers hot, so copies were swapped while all was still in RAM. That is the likely cause of two runs at 0.74 and 0.37 M/s, with misses of 3.5 and 6.3 ms, though only a smaller run was traced. | It never swaps towards a server that may spill. |
 | Memory was judged by the pages held | Spilling leaves holes, and a page is free only once it is compacted. One server went on until it was 58% full, with its preferred copies on flash. | It is judged as it will be after compaction, and a hurried spiller compacts too. |
-| A heap that was only being written counted as idle | Its preferred copies then spill from 88%, which a load reaches. That is the likely cause of the two worst runs with 8 reads below, which made over a million reads of flash. | Writes count as use too. |
+| A heap that was only being written counted as idle | Its preferred copies then spill from 88%, which a load reaches. That was taken for the cause of the worst runs below, wrongly: they recurred after the change. | Writes count as use too. |
 | Unspillable memory was added to the ledger's overhead | The limit on tombstones goes by the slack, and missed it. `Bound.TombstonesLeaveHalfOfTheRoomToOthers` failed with everything spilled. | It lowers the slack itself. |
 
 ## Figures
@@ -45,9 +45,10 @@ Eight servers with one core each shared one virtual disk, which other work used 
 | 2 M/s, with no flash | 2.480 | 102 | 189 | 0 |
 | 2 M/s, with 64 reads under way for walks | 1.500, 1.499, 1.503 | 155, 127, 286 | 1,252; 550; 4,006 | 1, 0, 13 |
 | 2 M/s, with 8 | 1.501, 1.520, 1.521 | 417; 4,136,236; 295,818 | | 12, 15, 15 |
+| 2 M/s, as it is now: with 64 again | 1.501, 1.501 | 4,778,056; 4,938,877 | | All |
 | 4 M/s, with 64, for 8 and 12 s | | 29,858; 17,177 | 43,361; 35,536 | All |
 
-- **The goal of three runs in three is missed:** one held. Flat out, it made 12.2 M/s.
+- **The goal of three runs in three is missed:** one run of nine held, and neither of the last two reached even 2 M/s. The cause is not known. Those two made about a million reads of flash each, and ended with no preferred copy on it. A guess is that hedges fill the disk's queue, whose threads then delay the workers and so bring more hedges. Handing writes to the kernel's threads is not ruled out, since all four collapses since the placement was mended came after that. Flat out, it made 12.2 M/s.
 - A profile at 4 M/s showed the disk's queue full of the cleaning's reads, and thirty of the kernel's threads on one worker's core. Hedged reads wait in that queue. Fewer reads under way did not help ("Let a worker's walks have only eight reads of flash under way", removed by "Go back to 64 reads of flash for walks"). The next thing to try is to pace the cleaning by the rate of writes. Writes were also handed to the kernel's threads, since they can wait for a file system's journal, and the pacer now allows for those threads. Neither had a clear effect by itself: a run then had a p99 of 167 µs, and 2 bad seconds of 12.
 - **After a server's death** (`failure@2e6 --memory-per-byte 1.9`, with 64), all 15 remaining seconds were slow, with a p99 of 0.9 to 34 ms. 293,000 objects of the dead server's 3.3 million were then still to be promoted. The longest query took 39 ms. With no flash, a death costs at most two seconds.
 - **Writes.** The first run wrote 8.3 GB for about 8.4 GB of saved values, load included. Runs at 4 to 12 M/s wrote about 9 GB for 9 GB of overwrites. `Flash.OverwritesWriteUnderTwoBytesForEachAndStayWithinTheFile` holds uniform overwrites under 2 B.
