@@ -86,15 +86,24 @@ class alignas(64) QueryThread {
  private:
   bool open_loop() const { return stage_.plan.accesses_per_s > 0; }
 
-  void run_in_line() {
-    // More would keep this thread from the visits that others have sent it.
+  // Each start keeps this thread from the visits that others have sent it. So it leaves most of a
+  // burst to them, unless they are behind too. See journal/turns.md.
+  bool may_start_another(int starts, Instant now) const {
+    constexpr int kUsualStartsInTurn = 3;
     constexpr int kMostStartsInTurn = 8;
+    constexpr Duration kWaitForEachMore = std::chrono::microseconds(25);
+    const int more = starts + 1 - kUsualStartsInTurn;
+    return starts < kMostStartsInTurn &&
+           (!open_loop() || more <= 0 || now - next_seen_ > more * kWaitForEachMore);
+  }
+
+  void run_in_line() {
     const std::unique_ptr<QueryLine> line =
         stage_.plan.open_line([this](const QueryTimes& times) { record(times); });
     if (!line) return run_in_tasks();
     for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
       for (int starts = 0;
-           starts < kMostStartsInTurn && line->in_progress() < stage_.crew.tasks && admit(now);
+           may_start_another(starts, now) && line->in_progress() < stage_.crew.tasks && admit(now);
            ++starts) {
         line->start(random_.next(), {due_, admitted_});
         tally_.most_in_progress = std::max(tally_.most_in_progress, line->in_progress());
