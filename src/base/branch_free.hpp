@@ -4,10 +4,9 @@
 
 namespace farheap {
 
-/// For a pointer or an integer.
+/// For a pointer, or an integer of at least 16 bits.
 template <class Word>
 [[gnu::always_inline]] inline Word choose(bool takes_first, Word first, Word second) {
-  static_assert(sizeof(Word) >= sizeof(int));
 #if defined(__x86_64__) && !defined(__clang_analyzer__)
   // Compilers turn any portable form back into a branch when what follows is simpler on one side.
   asm("test %1, %1\n\tcmovnz %2, %0" : "+r"(second) : "q"(takes_first), "r"(first) : "cc");

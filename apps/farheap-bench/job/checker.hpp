@@ -44,7 +44,7 @@ class Checker {
 
   void prefetch(std::uint64_t rank, bool for_write = false) const {
     const Version* version = &versions_[slot_of(rank)];
-    prefetch_for_write(choose<const void*>(for_write, version, &version));
+    prefetch_for_write(choose<const void*>(for_write, version, &rank));
     prefetch_for_read(version);
   }
   /// Call these two while the store's guard is held. Any number of threads may.
