@@ -93,7 +93,8 @@ std::vector<std::map<protocol::ShardIndex, int>> keys_by_keeper(
   std::vector<std::map<protocol::ShardIndex, int>> keys(weights.size());
   for (protocol::ShardIndex shard = 0; shard < 64; ++shard) {
     for (std::uint64_t low = 0; low < 512; ++low)
-      ++keys.at(shares.of_key((std::uint64_t{shard} << 58) + low + (low % 8 * 512)))[shard];
+      ++keys.at(
+          shares.of_key((std::uint64_t{shard} << 58) + ((low + (low % 8 * 512)) << 24)))[shard];
   }
   return keys;
 }

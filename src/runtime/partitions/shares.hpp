@@ -31,10 +31,14 @@ class Shares {
   void follow(const ShardDeal& deal, std::span<const Weight> weights);
   std::size_t of_key(std::uint64_t hash) const {
     const auto shard = protocol::shard_of(hash, static_cast<std::uint32_t>(first_places_.size()));
-    return by_place_[first_places_[shard] + (hash & (places_ - 1))];
+    return by_place_[first_places_[shard] + (hash >> kPlaceShift & (places_ - 1))];
   }
 
  private:
+  /// The bits from here choose the index's partition too. So a keeper looks in only a part of the
+  /// index, and has fewer pages and lines to keep in its caches.
+  static constexpr int kPlaceShift = 24;
+
   /// Gives the places to these shares by their weights.
   void cut(std::span<std::uint8_t> places, std::span<const std::uint8_t> shares) const;
 
