@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "base/spin_lock.hpp"
 #include "harness/random.hpp"
 
 namespace farheap::bench {
@@ -26,6 +27,7 @@ class Arrivals {
         std::chrono::duration<double>(random.exponential(mean_gap_s_)));
   }
   Instant next() const { return next_.load(std::memory_order_relaxed); }
+  void expect_to_take() const { prefetch_for_write(&next_); }
   /// The intended start of the next arrival, if that is before `until`. `seen` is what the caller
   /// last knew of `next()`, which saves it trips to the other threads' cache line.
   std::optional<Instant> take(Instant until, Duration gap, Instant& seen) {

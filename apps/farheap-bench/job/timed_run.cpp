@@ -91,7 +91,7 @@ class alignas(64) QueryThread {
   bool may_start_another(int starts, Instant now) const {
     constexpr int kUsualStartsInTurn = 3;
     constexpr int kMostStartsInTurn = 8;
-    constexpr Duration kWaitForEachMore = std::chrono::microseconds(25);
+    constexpr Duration kWaitForEachMore = std::chrono::microseconds(12);
     const int more = starts + 1 - kUsualStartsInTurn;
     return starts < kMostStartsInTurn &&
            (!open_loop() || more <= 0 || now - next_seen_ > more * kWaitForEachMore);
@@ -197,6 +197,7 @@ class alignas(64) QueryThread {
 
   void record(const QueryTimes& times) {
     const auto [due, admitted] = times;
+    if (open_loop()) stage_.arrivals.expect_to_take();
     const Instant now = Clock::now();
     if (now >= stage_.start) served_.store(served() + 1, std::memory_order_relaxed);
     if (due < stage_.start) return;
