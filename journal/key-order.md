@@ -48,7 +48,7 @@ and each look at a ring adds to that cost. We had also guessed that take-backs m
 a thread spent 0.5% of its time in turns of over 120 µs, against 5% in those of 50 to 120. Those are too short to go round.
 
 Outcomes that found their queue full used to be left to the receipts, which a pipeline reads for its own visits every 5 ms. With two cores and half of all accesses missing,
-that met 8 visits in 10,000, and the p99.9 was 9.6 ms. They now wait for room.
+that met 8 visits in 10,000, and the p99.9 was 9.6 ms. They then waited for room, and [now always have it](turns.md).
 
 ## What the sender costs
 
@@ -59,7 +59,7 @@ That is 52 of 480. Batches are reused and allocate nothing, and filling them is 
 
 Four faults were planted. Ignoring the turn, and sending a visit to another ring than its predecessor's, each failed three of `KeyOrderTest`'s cases and nearly every seed of
 `farheap-program-sim --mix key-order`. Leaving followers on the ring was missed by both, until one case reused the receipt at once. Ignoring the turn for a read on its reply
-was missed, and no case forces it.
+was missed, until `AReadOnItsReplyDoesNotOvertakeAnUpdate` forced it.
 
 ## Two cores
 

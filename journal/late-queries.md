@@ -117,7 +117,7 @@ The size of a batch of writes and the limit on a request's reads were not varied
 
 ## What to build next
 
-The late share must fall by two fifths to three quarters. The gains here are estimates, but for the second.
+[turns](turns.md) has what became of 4 and 5. The late share must fall by two fifths to three quarters. The gains here are estimates, but for the second.
 
 | | Change | Why | Gain |
 |---|---|---|---|
