@@ -56,6 +56,39 @@ These were drawn at random every 17 ms, in two runs of 16 s at about 10 M/s. *La
 | Idle helpers send from a pressure of 7, not 4. The p99 at 2 M/s, one run each: | `--value 2KiB` 170 → 163 | `mixed-sizes` 162 → 145 | Kept |
 | Eviction loses its loan beside a late flush | `--value 2KiB` flat out flushed in 750 ms, against 682 | | Left out |
 
+## What the flush costs a query
+
+We had guessed that its late queries came from upkeep on query threads. But in a run where that took a tenth of one core, each of the flush's tenths of a second still had 12% of them, against 7%.
+So each stage of a query was timed in and out of the flush, with all the changes above. In µs, on the faster machine at 15 M/s, in one run of 18 s:
+
+| | Backlog | To the keeper | Gathering | Trip | Running | Back |
+|---|---|---|---|---|---|---|
+| In the flush | 2.2 | 8.9 | 11.0 | 31.5 | 6.8 | 6.3 |
+| After it | 2.0 | 8.6 | 10.3 | 30.3 | 6.6 | 6.2 |
+
+Two thirds of the 2.7 µs come from the servers: a read waits for a step of writing, and reads are gathered for longer for a busier server. The flush's tenths had no more late queries than the others there.
+The same run on the idle machine met a crowded host, whose CPUs waited 40 to 190 s in each run. **So it is not shown that the flush's late queries are gone there.** Its trips were 0.7 to 4.4 µs longer in the flush.
+
+| In the servers; late, and mean µs | The faster machine | The crowded host, three runs |
+|---|---|---|
+| A look for reads after 1 µs of writing, not 4 | −8; −0.8 | +6; +1.5 |
+| Runs of 12 writes, not 32 | −1; +0.2 | +3; −0.1 |
+| Receiving 17 KiB at a time, not 32 | −3; −0.4 | +2; −0.2 |
+| No step within 4 µs of a held reply, not 1.5 | −5; −0.3 | −1; 0 |
+| Batches of half the size, as they were | −1; −0.1 | +3; +1.6 |
+
+None was kept. Even on that host the main job flushed within 790 ms flat out. One run of `all-writes`, which had fallen 2 s behind, took 1,055.
+
+## The companions at 2 M/s
+
+One run of 3 or 4 s each, on a calm host, with the cipher and only some of the other changes.
+
+| | `--value 2KiB` | `mixed-sizes` | `write-bursts` | `all-writes` | `churn` |
+|---|---|---|---|---|---|
+| p99, µs | 157 to 185, in four | 145, 162 | 160 | 190 | **297** |
+
+Before, on a host that was less calm, the first two had 479 and 267. `churn` makes only 3.2 M/s flat out. It moves an object for nearly every miss, probably because each resize leaves a hole in the main queue. That was not followed up.
+
 ## Priced, and not built
 
 | Design | What it would save at 12 M/s | Why not |
