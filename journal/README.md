@@ -40,6 +40,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does a program show why it is slow, and what another budget would do? | [insight](insight.md) |
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
 | Which queries are late at 12 million a second, and why? | [late-queries](late-queries.md) |
+| What does a keeper's turn cost, and which orders of it lost? | [turns](turns.md) |
+| How much of a query thread's time may upkeep have? | [upkeep-share](upkeep-share.md) |
 | What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
 
 ## Misses
@@ -158,6 +160,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How does one serve a thousand clients? | [hot-server](hot-server.md) |
 | Why do those wait longer than ten? | [many-light-clients](many-light-clients.md) |
 | What goes to disk, and when? | [server-disks](server-disks.md) |
+| Can second copies live on flash? | [flash](flash.md) |
 | How is an old disk known? | [old-disks](old-disks.md) |
 | Who checks objects that nobody reads? | [scrubbing](scrubbing.md) |
 | What is a copy that a disk cannot show? | [unknown-is-never-empty](unknown-is-never-empty.md) |
