@@ -148,6 +148,10 @@ Each of their inputs costs a group-by on its values and a sort, within the query
 | `threads` | One for each core, within the CPU quota | With at least 1 MiB of working memory each, and fewer for text or for large expressions |
 | `memory_bytes` | A quarter of the budget | Less while other queries run. It is taken from the budget only as needed, and is raised to fit five of the longest rows. |
 
+The agent declines an object that is over 1 MiB, that would cost over a million cells, or that could take
+over 24 MiB of memory or more than the server has free. It declines every object
+once its result has reached the plan's limit. The client fetches those and processes them itself.
+
 ## CSV
 
 ### Reading
@@ -291,6 +295,14 @@ While a shard waits to be read, its servers keep the old value of each object th
 capacity for that, the repair headroom included, and it counts toward no limit or quota. If they need it back, the copy that has borrowed most fails with `PoolFull`,
 and the owner notices nothing. A heap can have eight clones and exports under way.
 
+| What happens | The copy |
+|---|---|
+| Both restart, as in a power cut, or hand the shard on | Starts again from a new instant, and throws `Unavailable` the third time. An export to a pipe fails at once. Meanwhile the leader moves a shard off both only for a drain, a repair or a server that is about to be full. |
+| The same, but the heap was closed and nobody has opened it since | Goes on from where it was, to a pipe too. |
+| The leader is silent as the clone is named | Throws `OutcomeUnknown`. The clone is whole if it exists. |
+| An object is corrupt on both servers | Throws `DataLost`. If it is a write in flight, which its owner will send again, the copy starts again as above. |
+| The heap is itself an unfinished import or clone | Throws `InvalidArgument`. |
+
 ## The `farheap` program
 
 ### A pool on one machine
@@ -383,3 +395,9 @@ whose server fails meanwhile. `--timeout` bounds the leader's silence; the walk 
   only during an import or a clone. A heap that took that part, as it could under 0.4, may need a larger quota to be imported.
 - Values are copied as bytes. So an import is refused on a machine with another ABI than the one that exported the file, and names the types that differ. Give `--ignore-abi` if the heap stores none of them,
   or its programs stay on the old kind of machine. Exports of 0.6 and earlier do not say, and are not checked.
+
+`roots` counts a `ListMap`'s keys, and a cache's expired entries too. Its bytes are one copy of the stored keys and values. `(objects)` are all that pointers can name. The servers count, except that a `List` or an ordered map that has changed since its last flush is read whole.
+
+`server forget`: It outlasts the leader, unless that changes while the pool is still `WAITING`.
+
+If a lost shard has run out of room for erasures, its heap's saves wait for a forgotten server's return, and so does the stop of a server with a part of such a shard. Forgetting the server again then gives its copy up for good.

@@ -324,3 +324,71 @@ while half are. In a pool of two, that is one silent server and a change of lead
 Here a server is gone only by [proof](../../docs/internals/coordinator.md#detecting-failure) or an operator's word, or if the leader has let it stop. One that merely refuses connections counts as silent,
 and so does one that died before this coordinator started, until it is restarted or forgotten. With three or more failure
 domains, the pool outlives any one of them together with its leader.
+
+## Messages
+
+### Servers
+
+A server proves the pool's secret, and keeps a link to every coordinator.
+
+| Message | Direction | Purpose |
+|---|---|---|
+| `Join` | Up | Its ID, address, failure domain and capacity. The ID is new at each start, unless it has a disk. It is judged together with the roll and the heartbeat that follow. |
+| `RefuseServer` | Down | It is not let in, and dials again. If [another process has its place](restarts.md#a-copied-disk), it ends. |
+| `Heartbeat` | Up, every 250 ms | Usage, load, its fills, the servers that it cannot reach, and the heaps that have changed. A `CopyReport` tells of each copy that is idle, rolled back, damaged, unchecked or missing. |
+| `LoadReport` | Up, with each heartbeat while it is at work | How long its workers were kept from their cores, and when it is hot, what each heap's reads cost |
+| `TrafficReport` | Up, each second while it is at work | Each heap's reads, writes and pages |
+| `WantRecord`, `RecordUpdate` | Either | A heap's record. Upward, it is how etcd is rebuilt. |
+| `Roll` | Down, then up to every coordinator and after each `Join` | The pool's [identity](coordinator.md#pool-identity), the witnesses, the forgotten servers, those that may hold records, the heaps that silent ones may still hold, and a number that shows whether etcd has gone back. A server keeps the highest, and follows the leader of the highest generation. |
+| `Briefing` | Down | To a server that is [restarting](../../docs/internals/catching-up.md#from-a-disk): the records that it must hold before it compares its copies, and its disk's last sync count |
+| `WaiveCheck` | Down | An operator has given up the holders that a copy could not be compared with. |
+| `Allowance` | Down | How much credit it may grant, in all and to some tenants and heaps, and which owners have ended |
+| `OperatorCall`, `OperatorReply` | Up, down | `ping`, after a second of silence. `server.stop`, with each heartbeat once it has been asked to stop. |
+| `KeyUpdate` | Either | The keys that are in force |
+| `DiskProbe`, `DiskProbeAnswer` | Down, up | Shows that a server with late answers lives, and how long its disk takes to sync |
+| `Nudge` | Down | Nothing, but a host that has restarted resets the link. |
+| `WantDigest`, `Digest` | Down, up | A summary of one shard, for `farheap verify` or before a server stops. The server then mends what it found corrupt. |
+
+### Programs
+
+A program proves its tenant's key. Each request may be repeated, and gets a `HeapReply`, which can say
+to try again or to try another coordinator.
+
+| Message | Purpose |
+|---|---|
+| `OpenHeap`, `CloseHeap` | Take or give up ownership; create or destroy |
+| `Watch` | Fetch the record, and get a `RecordUpdate` for each later change. With `has_lifeline`, have the record say so. |
+| `ReportUnreachable` | A member does not answer, or answers only pings. |
+| `ReportSlow` | A member answers far later than the others. |
+| `ReportBadPath` | A member answers on its stream, but not by datagram. It only shows in the status. |
+| `SetAside` | A new owner has levelled the members, so ousted copies must take back what those lacked. |
+| `SavedNothing` | The owner saved nothing to these shards in these epochs, so copies ousted before them are still whole. |
+| `ReportFull` | A member has refused credit. |
+| `OwnerHeartbeat`, `Farewell` | An idle owner asks whether the coordinator still leads, or hangs up and lives on. |
+| `RecallCredit` | From the leader: return all credit that is not in use. |
+| `FindHeap`, `StillReading`, `NameHeap` | For a [clone or an export](../../docs/internals/protocol.md#snapshots): fetch a record without owning the heap, put off its moves, and name the clone. |
+| `PublishHeap`, `OpenPublished`, `RenewLease` | Close a heap as the next [version](../../src/protocol/published_heap.hpp) of a name; take a lease on the current one; keep it, and get a later record. |
+| `RequestHandover` | Asks the owner to hand the heap over. `kInUse` says that it ignores that. |
+| `HandoverNotice` | From the leader, for each such request. The owner answers `HandingOver`. |
+| `OwnerPing` | From the leader, when someone else wants the heap. The owner sends it back. |
+
+## Why a leader doubts etcd
+
+| `farheap status` says | Cause |
+|---|---|
+| `etcd has gone back or is empty` | A server, or the coordinator's note in its `state_dir`, knows more than etcd. |
+| `restored from a snapshot` | Even if it lacks nothing |
+| `no note` | etcd has restarted, and the coordinator's `state_dir` is empty too. |
+| `half of the servers ... are gone` | They lost their memory as the leader changed. In a pool of two with no disks, that is one server. |
+
+## When a server with no disk may stop
+
+| The pool | The server |
+|---|---|
+| Has room for its shards | Is drained, and ends when it holds none. Every shard keeps two copies throughout. |
+| Has another server on its way out, or down for less than 10 minutes | Waits for that one to return, unless both can be spared with the [repair headroom](../../docs/operating/deploying.md#5-start-the-servers) intact |
+| Cannot take its shards, as in a pool of two | Stays, and serves, until another server joins or the heaps are removed. Were it to go, one crash would lose them. |
+| Has a shard that is lost only because servers were forgotten | Hands over what was saved to it since. With an older part it stays, even if it has a disk, until those servers return or are forgotten again. Its log names them. |
+| Has a heap that etcd lacks, or that has two histories | Stays until `heap adopt` or `heap remove`. A drain waits too. |
+| Has no other complete copy of some shard, or only one that is unchecked, damaged or unreachable, or has no leader | Stays. Even one that holds nothing waits for a leader, since it may have been given a new heap. |
+| [Refuses it](../../docs/operating/operations.md#what-belongs-to-another-pool), or cannot hear it because its disk is full | Ends after 10 s, unless it has heaps and no disk |

@@ -182,3 +182,42 @@ So saving pauses for about a round trip, and the reader of a heap in use must be
 Snapshots are not logged, repaired or moved. So each second the reader tells the leader which servers have its snapshot, and a move that can wait leaves it one of each shard's. A shard's two copies may differ in a write that was in flight, so the reader reads no object twice.
 
 The reader writes a clone as an import does: as the owner of a heap with a reserved name, which `NameHeap` changes at the end.
+
+If a server is late, the reader tries twice more before it makes do with one copy.
+
+## Messages
+
+| Request | Answer | Purpose |
+|---|---|---|
+| `Hello` | `Welcome` | Binds the connection to one server ID, heap and owner. Gives the datagram channels. |
+| `Hello` with only the owner's token | `Acknowledged` | Makes the connection that owner's [lifeline](../../docs/internals/coordinator.md#ownership). |
+| `Hello` with only a published heap's owner epoch | `Welcome` | The same as an owner's, for a reader. It may only read, mend and ping, and gets `kNoSpace` if the server has too many. |
+| `Ping`, `UrgentPing` | `Acknowledged` | Tells a busy server from a dead one. The second does not wait for its disk. |
+| `Write` | `Written` | Runs of many shards' streams, each with its epoch and watermark. |
+| `AskCredit` | `CreditGrant` | Sets the space held back for the owner. |
+| `ClaimCredit` | `Acknowledged` | Takes over credit that was bought from another member, or on a link that broke. |
+| `Read` | `ReadResult` | One object of any size. |
+| `Scan` | `ScanResult` | A page of one container in one shard, from a hash. It ends before a value over 1 MiB, unless it starts at that value's hash. |
+| `Count` | `CountResult` | That container's objects in the shard. |
+| `CallAgent` | `AgentResult` | Runs an agent over keys, or over a page of a scan. A call with keys may ask to be cut into pages too. |
+| `Mend` | `Acknowledged` | Replaces an object that fails its checksum. |
+| `ReadTail` | `ObjectPage` | What a new owner must level. |
+| `SaveNotice` | `Acknowledged` | What the next owner need not wait for. `Welcome` hands it on. |
+| `Pull` | `ObjectPage` | What a filling member copies from its source. |
+| `PullNewer` | `ObjectPage` | The same, less [what it already has](catching-up.md#what-it-pulls). A source offers it in its first page, with the last shard epoch in which it saw a write saved. |
+| `PullStretch` | `ObjectPage` | The part of that which one read needs. |
+| `AskState`, `PullTail` | `CopyState`, `ObjectPage` | What a copy from a disk is [compared with](../../docs/internals/catching-up.md#from-a-disk), and the tail that it lacks. |
+| `PullUnchecked` | `ObjectPage` | A `PullStretch` that such a copy answers too, to mend a corrupt object. It is asked again until it passes, or marks its page to say that it cannot. |
+| `Freeze`; `Thaw`, `ReleaseShard` | `Frozen`; `Acknowledged` | Take and give up a [snapshot](../../docs/internals/protocol.md#snapshots), which `Scan` then reads on that connection, and a [tally](../../src/protocol/tally.hpp) counts. |
+
+Any request may be repeated. Any may get a `Refusal` instead:
+
+| Status | Cause | The owner then |
+|---|---|---|
+| Behind | The server lacks the owner's record, and is fetching it. | retries, and reports the server after 250 ms |
+| Stale | The server has a newer shard epoch. | takes the record that the server [hands over](../../docs/internals/protocol.md#saving) or fetches it, and resends |
+| Not served | The server has no complete copy, and cannot pull what it lacks. | asks the other copy |
+| Wrong server | The address now belongs to another server. | reports the old one |
+| No space | The server is past its capacity, or [short of memory](../../docs/internals/server.md#memory). | reports that, and resends |
+| Fenced | The heap has a newer owner, or was removed. | fails everything with `Fenced` |
+| Denied, bad version, bad request | A wrong key, release or agent call. | treats a server that refuses its greeting as unreachable, and otherwise throws `AccessDenied` or `InvalidArgument` |

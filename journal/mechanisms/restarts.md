@@ -79,3 +79,11 @@ The address may still lead to the first. So a server gives its run ID on each co
 
 An old disk has an old [roll](coordinator.md#witnesses). So while any witness that has answered is restarting, a new leader needs one more than a majority, or all that are not gone. The briefing follows the
 present roll, and a server is not chosen as a witness before it.
+
+## Damaged files
+
+A copy that is lost is *missing*, and is never taken for an empty one. Its heap's record is kept for as long as it is. After a gap that no segment's whole start follows, or a checkpoint of a heap with no record, every copy that the disk
+knows nothing of is missing too, until the server has been [briefed](restarts.md#coming-back).
+
+A copy whose checkpoint does not load keeps that file, the segments with its entries, and its place in each census. Each start tries it again, until a record ends or empties the copy.
+Later segments are cut as usual, which such a start reports as a gap.

@@ -8,6 +8,10 @@ Servers and coordinators tell each other the latest step that they know of: its 
 A node whose file is behind follows those generations, and refuses a secret that is retired. It reads its file again, and takes it if it is that step's.
 A server's file may be another pool's. So a coordinator believes a server that had the step from a coordinator, and otherwise waits until more than half of the pool's servers have it, or after a second, more than half of those that have told their step.
 
+A node tries each key that it accepts for the peer's tenant, at most four. The `key` commands reach each node on its usual port, with the
+pool's secret and the protocol `farheap-keys/1`. The requests are `list`, `reload FINGERPRINT`, `cut FINGERPRINT` and `coordinators`. No key is ever sent,
+so whoever has stolen the old secret cannot learn or choose the new one.
+
 ## On the wire
 
 A server never answers a datagram that does not authenticate. A reply is taken only for the keys that its
@@ -15,6 +19,9 @@ request named. Each datagram key seals at most 2²⁰ messages before it is [rot
 A channel's keys end with its stream, and a key that leaks later
 does not open recorded traffic. The child of a `fork()` has none of its parent's sockets, and never seals
 under its parent's keys.
+
+A server sends all of a reply's packets with one `UDP_SEGMENT` call, or one by one where the route
+cannot segment. A client receives with `UDP_GRO`, and parts joined packets where the channel id recurs.
 
 ## The cipher
 

@@ -114,3 +114,7 @@ Old segments are deleted gradually. A restart loads with a thread for each worke
 Reads wait while their worker copies a value into the log, unless another worker is idle. That matters only for values of megabytes.
 
 For tests, a folder `faults` in the `data_dir` makes a starting server note there how much of each file is synced. A file in it named `full`, `failing-sync`, `slow` or `stuck` then causes that fault.
+
+The format leaves room for a copy that is on disk alone. Each entry can be read by itself, and a checkpoint is in hash order, so an index of its entries' first hashes would find an object in one read.
+
+Spent files are freed in steps, and a client keeps half a second of its misses free, up to a quarter of its budget, so that a stalled sync delays no query.

@@ -499,3 +499,9 @@ with `Vector::sort` or `std::sort`, and adds `sort_ns_per_element`.
 With `--beside RATE`, it runs the main job at that rate `--passes` times alone, and after each of those
 with a scan on one of the job's cores. The fields are those of the run with the median p99.
 `without_scan` is the same for the runs alone, and `runs` has every run with the scan.
+
+## Cores
+
+Cores come from the affinity mask. The measured process takes
+the first `--cores`, the servers the next one each, and etcd and the coordinator the rest, or else
+the servers'. With too few, both sides get fewer in proportion. With under four, all share them.
