@@ -14,6 +14,12 @@ of the same size. Past that a put waits for its own round trip.
 An absent key costs a round trip too. The exception is a map or `Cache` that was made since the heap was opened, which knows its keys while it is wholly local, and
 [rules out most absent ones](runtime.md#absent-keys) for some time after.
 
+A heap that 0.3.0 opened last has no mirrors, and one opening by a later release makes them. The record of what a heap's pointers hold has no spare copies until 0.5.0 or later has opened it. If that record is lost before then, inherited pointers, single-object roots, sorts of elements that vary in size, and calls that make, list, collect or export objects throw `DataLost`, unless the heap's format shows that it was never imported. Containers can be made.
+
+The calls that throw `PartlyDone` are `update_many`, `put_many`, `erase_many`, `erase_if`, `insert` of a list, `push_back_to_each`, `ListMap::clear`, `update_chunks`, `List::remove_if`, and an `append` that goes one element at a time.
+
+The `*` of an unnamed read guard is a constant copy. On a string or vector it is a view that keeps the guard, whose `substr`, `subspan`, `first` and `last` are copies, and which gives a `string_view`, a `span`, an iterator or a writable element only once it is named. That of a write guard, or of a read guard on a trivially copyable value of over 16 KiB, takes operators but is no `T&`.
+
 ## Containers
 
 ### Vector
@@ -90,6 +96,40 @@ A map's keys are never guessed: use its batch calls. A thread that calls `prefet
 | `ListMap` | If a list of over 512 B may have changed since, one scan of the keys frees the parts that no list has. |
 | `Cache` | Reads and stores work at once. If entries came or went after the last flush began, they are counted again, and the line takes a new order. Each store that adds bytes counts eight times as many, and `size()` counts the rest. Until then the cache goes by its last flushed total, and can pass its capacity by about an eighth. |
 | Owning fields | The first use of an owning pointer reads the list of those. What has lost its fields [stays](../../docs/reference/owning-pointers.md#objects-that-no-root-reaches). |
+
+A `sort` or `rearrange` keeps an undo copy in the pool.
+
+| If | Then |
+|---|---|
+| The pool has no room for it | They throw `PoolFull`, and change nothing. |
+| The pool fills later | A `sort` finishes, though readers may have to wait for it. If elements vary in size, and others have taken their room after a crash or during a `rearrange`, the undo borrows from the room that the pool keeps for repairs. Beyond that, the container throws `PoolFull` until there is room. |
+| It is unreachable, so that the undo copy cannot be written back | The next call on the container tries again first. |
+| Only its last acknowledgement is missing | They throw `OutcomeUnknown`. Should the process die before the next call or a flush, a restart may see the new order, whole. |
+| An element or a part of the undo copy lies in a lost shard | They throw `DataLost`, and change nothing. |
+| A shard is lost later | It takes only the elements that end up in its chunks. |
+| It takes a part of the undo copy that has no spare left | That part's elements, and every change, throw `DataLost` until the shard returns. `clear()` gives them up for good. What they own then stays allocated, and the next `flush()` says so. |
+
+| If | A `swap` |
+|---|---|
+| The two do not fit the budget, with a second copy of the larger if their sizes differ | Throws `BudgetExceeded` |
+| They are too large for a group | Works like a `rearrange` of the elements from one to the other. In a `List` or between containers it throws `InvalidArgument`. |
+| They are in roots of two heaps | Throws `UsageError` |
+| One is in a sequence that the caller is rearranging, and the other in another root | Throws `UsageError` |
+| One is new in a `List` | Saves that list first |
+
+If the result of `get_or_compute` is not stored, what it owns is freed.
+
+A `Cache` after a failure:
+
+| If | Then |
+|---|---|
+| The pool is full | A store that needs room throws `PoolFull`. The cache drops nothing to make room in the pool. |
+| An entry is too large for the budget | Reading it throws `BudgetExceeded`, and it is dropped at its turn. After a crash, the totals throw that too, until a store or `clear` has dropped it. |
+| `clear` meets such an entry, or one whose `Codec` throws | It goes too. What it owned stays allocated, and the next `flush()` says so. |
+| A shard is lost | Its keys throw `DataLost`, and the others work. Lost entries count toward the totals until the next opening, after which the totals throw. `clear` drops the others, and the next `flush()` throws `DataLost` once. If a part of the line is lost, the entries join it again in no order. |
+| That shard comes back | All works again. But if a put has replaced a lost entry, the totals, and a flush after a `clear`, throw until the next opening. |
+
+In a `List`, `remove_if` goes on whatever other threads erase. If the pool is out of reach, `clear` frees the elements later.
 
 ## OrderedMap
 
@@ -231,6 +271,8 @@ as many in flight as fit a quarter of the budget at the size of its largest repl
 4. Gives the heap's local memory back to the kernel. A new process in the same cgroup takes it into its budget at once.
 
 The new process fetches those keys while it serves, the most used first, until its budget is full. Each is an ordinary prefetch, so it never replaces a newer value.
+
+A pause that saves nothing for 50 ms is called off, and tried again with twice the patience, up to 1.6 s.
 
 ## Exits and forks
 
@@ -401,3 +443,34 @@ whose server fails meanwhile. `--timeout` bounds the leader's silence; the walk 
 `server forget`: It outlasts the leader, unless that changes while the pool is still `WAITING`.
 
 If a lost shard has run out of room for erasures, its heap's saves wait for a forgotten server's return, and so does the stop of a server with a part of such a shard. Forgetting the server again then gives its copy up for good.
+
+## Stored types
+
+Each compiler
+names lambdas in its own way, so a type that is declared inside one is known by its own name, without its scope.
+
+## Owning pointers
+
+When an object that has been given up is freed:
+
+| Case | Rule |
+|---|---|
+| The free needs a remote object or count | It happens in the background. `flush()`, `exists()`, `owners()` and `for_each_object` wait for it. `exists()` on a local object waits only while that object, or anything with owning fields, is being freed. |
+| Such frees fill a sixteenth of the budget | The caller makes them itself. |
+| A field in local memory still names it | It is freed with the last such field, or as the heap closes or is handed over. |
+| The caller is reading the object | It is freed when the guard ends, and `close()` waits for that. |
+| A saved value still owns it, or one that an open `update` or write guard may go back to | It is not freed yet, whichever thread dropped it. Each free that waits for a write guard takes 32 B of the budget. Past a quarter of it, a write that could add one throws `BudgetExceeded`. |
+| The free fails, as when the object has owning fields and is too large for the budget | The next `flush()` or `close()` does all its work and throws `Error`, once. A destructor or the exit prints the message instead. `Heap::collect` frees what was left. |
+| The pool is full | It all works, but for a shared object with no count yet, because release 0.1 made it or the pool had no room for one. Each opening of the heap can make 1,024 such counts, and then gets `PoolFull`. |
+
+When an `update` throws: The last copy of a field counts as moved in, if the callback has ended the variable that it came from, or has erased or freed anything that may own its object.
+
+A `UniquePtr` that comes back from a `SharedField` may have gained other owners. Until they and that field's copies end, a `UniqueField` refuses it with `UsageError`.
+
+Giving up an object of another heap starts a flush of the value's heap.
+
+- The object's heap waits for that flush for a quarter of its own timeout at most, and saves its writes meanwhile.
+
+A `HashMap::clear` of values with owning fields can end in the background.
+
+- An exit finishes such a `clear`. If another thread's guard holds it up for the timeout, the exit saves everything else, leaves the map part cleared, and has status 74.
