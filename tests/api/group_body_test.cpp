@@ -70,6 +70,18 @@ TEST_F(GroupBodyTest, AppendsToAListMapWithItsOtherWrites) {
   EXPECT_EQ(lists.size(), 3);
 }
 
+TEST_F(GroupBodyTest, MayEvictAListThatItUses) {
+  auto lists = heap().root<ListMap<int, int>>("lists");
+  lists.append(1, std::vector<int>(400, 1));
+  heap().atomically([&](Group& group) {
+    lists.evict(1);
+    EXPECT_EQ(lists.get(1).size(), 400);
+    for (int i = 0; i < 200; ++i) group.push_back(lists, 1, 2);
+    lists.evict(1);
+  });
+  EXPECT_EQ(lists.get(1).size(), 600);
+}
+
 TEST_F(GroupBodyTest, AValueThatGrowsStepByStepTakesLittleMemory) {
   auto map = heap().root<HashMap<int, std::string>>("map");
   const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };

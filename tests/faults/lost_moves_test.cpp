@@ -101,6 +101,27 @@ TEST_F(LostMoves, AnAppendKeepsAListsEnd) {
                      });
 }
 
+// The lists are new in this opening, which so knows a new chunk to be absent without asking.
+TEST_F(LostMoves, AGroupsAppendKeepsAListsEnd) {
+  auto lists = own_heap().root<ListMap<int, std::string>>("lists");
+  for (int key = 0; key < kContainers; ++key) lists.push_back(key, "first");
+  own_heap().flush();
+  for (int key = 0; key < kContainers; ++key) lists.evict(key);
+  lose_shards();
+  int refused = 0;
+  for (int key = 0; key < kContainers; ++key) {
+    if (meets_loss([&] { lists.get(key); })) continue;
+    const bool is_refused = meets_loss([&] {
+      own_heap().atomically(
+          [&](Group& group) { group.push_back(lists, key, std::string(600, 'x')); });
+    });
+    refused += is_refused ? 1 : 0;
+    lists.evict(key);
+    ASSERT_EQ(lists.get(key).size(), is_refused ? 1 : 2);
+  }
+  EXPECT_GT(refused, 0);
+}
+
 TEST_F(LostMoves, ARefusedSortLeavesTheVectorFitToOpen) {
   expect_whole_after(
       [&](const std::string& name) { own_heap().root<Longs>(name).append({2, 1}); },

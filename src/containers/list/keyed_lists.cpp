@@ -147,9 +147,7 @@ class OpenLists final : public KeyedLists, public SharedState {
     std::string tail = std::string(ListHead::tail_of(stored)) + element;
     try {
       if (tail.size() > kMostTailBytes) {
-        if (head.chunks == 0) head.generation = random_id();
-        const ListKey::Place place{head.generation, head.chunks++};
-        group.put_bytes(space(), ListKey::of_chunk(ListKey::key_in(head_key), place), tail);
+        group.put_bytes(space(), count_new_chunk(ListKey::key_in(head_key), head), tail);
         tail.clear();
       }
       group.put_bytes(space(), head_key, std::string(bytes_of(head)) + tail);
@@ -241,6 +239,9 @@ class OpenLists final : public KeyedLists, public SharedState {
     fetch_ahead(heads, Access::kNormal);
   }
   void evict(std::string_view key) const override {
+    // A group would hold the head that this reads.
+    if (runtime::OpenGroup* const group = runtime::OpenGroup::around_read_of(unwrap(space())))
+      return group->step_out([&] { evict(key); });
     const ListHead head = read_head(key);
     space().evict(ListKey::of_head(key));
     for (std::uint64_t number = 0; number < head.chunks; ++number) {
@@ -274,22 +275,26 @@ class OpenLists final : public KeyedLists, public SharedState {
     run.copy(stored + sizeof head + tail_bytes, run.size());
     return true;
   }
+  // Returns its key. The tail moves there, so that must not lie in a lost shard.
+  ListKey count_new_chunk(std::string_view key, ListHead& head) const {
+    if (head.chunks == 0) head.generation = random_id();
+    ListKey chunk_key = ListKey::of_chunk(key, {head.generation, head.chunks});
+    runtime::require_sound_shard(unwrap(space()), chunk_key,
+                                 "nothing was appended, since a part of the list");
+    ++head.chunks;
+    return chunk_key;
+  }
   // Moves the tail and the run into new chunks.
   void add_chunks(std::string_view key, WritePin& pin, std::string_view run, std::uint64_t count) {
     ListHead head = ListHead::of(pin.view());
     const std::uint64_t old_chunks = head.chunks;
-    if (old_chunks == 0) head.generation = random_id();
     head.elements += count;
     std::exception_ptr error;  // A task must not yield while an exception is in flight.
     try {
       for (std::string chunk(ListHead::tail_of(pin.view())); !run.empty(); chunk.clear()) {
         const std::string_view part = first_elements(format_, run, kMaxChunkBytes - chunk.size());
         run.remove_prefix(part.size());
-        const ListKey chunk_key = ListKey::of_chunk(key, {head.generation, head.chunks});
-        runtime::require_sound_shard(unwrap(space()), chunk_key,
-                                     "nothing was appended, since a part of the list");
-        ++head.chunks;
-        space().put_first(chunk_key, chunk.append(part), Access::kOnce);
+        space().put_first(count_new_chunk(key, head), chunk.append(part), Access::kOnce);
         pause_point("lists.chunk_made");
       }
       return pin.assign(bytes_of(head));

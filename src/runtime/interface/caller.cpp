@@ -84,8 +84,8 @@ void Caller::check_not_cut_short() const {
 
 void Caller::throw_inside_group() {
   throw UsageError(
-      "the body of atomically() can write only through its Group, and only to objects, hash maps "
-      "and ordered maps; make other changes before or after it");
+      "the body of atomically() can write only through its Group, and only to objects, hash maps, "
+      "ordered maps and ListMaps; make other changes before or after it");
 }
 
 }  // namespace farheap::runtime
