@@ -47,6 +47,9 @@ The default was the hard part, and these were weighed on paper:
 | A fixed size | Too large for a small pool, and too small for a sort of a large frame. |
 | **Stop a join past 256 MiB that has 8 times its sides' rows** | Only a join can outgrow its input without bound. A lookup join never meets it. |
 
+At first a limit also counted as a failure of the join when `remove_root` of a side ran it. The side was then gone, and no higher limit could
+bring the rows back, where 0.6 had kept them. Now the removal throws. Running the join with no limit would have let a removal fill the pool.
+
 So by default a sort of a frame that takes half of the pool can still fill it. The first test of the default filled its pool of 750 MiB too:
 8 times the rows of both sides is 32 times the bytes of a self-join's frame, and twice that in two copies.
 

@@ -61,6 +61,17 @@ TEST_F(PoolLimitTest, AJoinThatExplodesStopsByItself) {
   EXPECT_EQ(pairs.head(1).size(), 1);
 }
 
+TEST_F(PoolLimitTest, ASideIsNotRemovedWhileALimitStopsItsJoin) {
+  const DataFrame frame = load(60'000);
+  const DataFrame pairs = frame.with_options(tight).join(frame.select({"id"}), {"id"});
+  EXPECT_THAT([&] { heap().remove_root("rows"); },
+              ThrowsMessage<PoolFull>(HasSubstr("was not removed")));
+  EXPECT_EQ(frame.size(), rows.size());
+  pairs.with_options({.pool_bytes = 64 << 20}).to_batch();
+  heap().remove_root("rows");
+  EXPECT_TRUE(same_rows_in_any_order(table_of(pairs), rows));
+}
+
 TEST_F(PoolLimitTest, TheFirstRowsOfAJoinNeedLittleAndStayFirst) {
   DataFrame frame = load(60'000);
   frame.drop_rows_before(1000);

@@ -1,5 +1,7 @@
 #include "frame/query/deferred_join.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <mutex>
@@ -186,6 +188,12 @@ void DeferredJoin::let_go() {
     throw;  // The removal can be repeated, and the join with it.
   } catch (const UsageError&) {
     throw;  // This is about the caller, and not about the join.
+  } catch (const OverAllowance& limit) {
+    // With its side gone, no higher limit could bring the join's rows back.
+    throw PoolFull(fmt::format(
+        "the root was not removed, since a join of it must run first; drop the join's result, or "
+        "read it with a higher pool_bytes ({})",
+        limit.what()));
   } catch (const Error&) {
     const std::scoped_lock lock(mutex_);
     if (!sides_) return;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/units.hpp"
-#include "farheap/errors.hpp"
 
 namespace farheap::frame {
 namespace {
@@ -18,7 +17,7 @@ constexpr std::uint64_t kMostJoinGrowth = 8;
 void PoolAllowance::charge(std::size_t object_bytes) {
   const std::uint64_t bytes = charged_bytes_ += kPoolCopies * object_bytes;
   if (limit_bytes_ == 0 || bytes <= limit_bytes_) return;
-  throw PoolFull(
+  throw OverAllowance(
       fmt::format("the query needs more of the pool than its pool_bytes, which is {}; it has "
                   "changed nothing",
                   format_bytes(limit_bytes_)));
@@ -29,9 +28,9 @@ void PoolAllowance::check_growth(std::uint64_t joined_rows, std::uint64_t side_r
       joined_rows / kMostJoinGrowth <= side_rows) {
     return;
   }
-  throw PoolFull(fmt::format(
+  throw OverAllowance(fmt::format(
       "a join was stopped at {} rows and {} of the pool, since its sides have only {} rows; check "
-      "its keys for repeats, or set the query's pool_bytes to what it may take",
+      "its keys for repeats, or give its left side the option pool_bytes, with what it may take",
       joined_rows, format_bytes(charged_bytes_), side_rows));
 }
 
