@@ -192,7 +192,7 @@ void DeferredJoin::let_go() {
     // With its side gone, no higher limit could bring the join's rows back.
     throw PoolFull(fmt::format(
         "the root was not removed, since a join of it must run first; drop the join's result, or "
-        "read it with a higher pool_bytes ({})",
+        "collect() it with a higher pool_bytes ({})",
         limit.what()));
   } catch (const Error&) {
     const std::scoped_lock lock(mutex_);
