@@ -91,3 +91,17 @@ A decimal has 64 bits, not 128. That holds 18 digits, and a value or a sum beyon
 Programs have no integer division. A floating-point quotient is wrong above 2⁵³, which is every nanosecond time after April 1970. So the remainder of a first guess is divided again, which is exact. Comparing two scales uses that too, because making the coarser one finer would overflow for `at < "9999-01-01"`.
 
 `import_arrow` first marked binary as a logical type. That broke a round trip of 0.6, since `export_arrow` gives one frame's strings as text or binary by what each batch holds. Only streams keep the mark.
+
+## Against C++, as released
+
+`tests/python/run build/bin benchmark` gave these medians in three alternating runs, on 20 cores with three servers on loopback and a budget of 64 MiB.
+
+| Work | Python, ms | C++, ms |
+|---|---|---|
+| Scanning 8 million rows of five columns | 80–102 | 67–82 |
+| A filtered sum of them | 6.7–8.1 | 5.7–7.7 |
+| One hour's rows of them | 0.8–1.1 | 0.5–0.6 |
+| `get_many` of 1,000 far values of 100 bytes | 0.52–0.70 | 0.51–0.67 |
+| The same, all local | 0.06–0.09 | 0.06–0.09 |
+
+That hour takes 3.9–4.5 ms through DuckDB and 3.4–3.7 through Polars. DuckDB takes 1.7 on a table of its own.

@@ -192,6 +192,8 @@ The agent declines an object that is over 1 MiB, that would cost over a million 
 over 24 MiB of memory or more than the server has free. It declines every object
 once its result has reached the plan's limit. The client fetches those and processes them itself.
 
+`drop_rows_before`: A query that began earlier still sees the dropped rows. After it has ended, the next drop or large append frees them, and each flush frees up to 32 MiB. Until then, another drop can throw `PoolFull`. If the heap closes first, the next drop frees them.
+
 ## CSV
 
 ### Reading
@@ -216,6 +218,9 @@ once its result has reached the plan's limit. The client fetches those and proce
 
 The same goes for the rare text that even quotes would not keep from `read_csv`: a whole column of
 strings such as `1,234.5`, or a name that is empty or has spaces round it.
+
+`write_csv`: In a frame of one column, a null string is a blank line, which pandas skips unless
+`skip_blank_lines=False`. Any other null is then `""`, which Polars takes for text.
 
 ## Remote agents
 
@@ -283,6 +288,20 @@ If one stays in a write for the timeout, `close()` throws `Unavailable`, and the
 Their read guards stay valid. When a runtime's last heap closes, its objects' memory goes back to the kernel in the background, but for about a sixteenth of the budget.
 The rest, with its threads and sockets, is returned when the heap's handles have gone, and each thread that used it has ended or used another heap. A thread with tasks keeps its last four.
 
+| At the exit | What happens |
+|---|---|
+| A call of this thread or its tasks is waiting | It is given up, as if it had thrown `Unavailable`. |
+| A guard is in a static object | It works until it ends. |
+| A guard of this thread is in the way of a later call or a flush | It is given up, and its change is undone. Other threads first wait a second for it. On any thread but the first, this begins once its `thread_local` objects have ended. |
+| Another thread took a write guard, or the budget has no room to undo one | It stays held, and the value from before it is saved. A call that wants its object throws. |
+| A `WritePin` has changed its object without `keep_old_value()` | It cannot be undone. If the object's earlier write is unsaved, all else is saved, and the status is 74. |
+| Another thread stays in the `update` of a `Vector`'s or `Queue`'s element | Once the last flush of its heap has waited a second, it is given up. It changes nothing, and throws `Unavailable` if it goes on. |
+| Another thread stays in any other `update` | The value from before it is saved. |
+| Another thread stays in a visitor or another write call, or does not run a task that is in one | The flush waits out the timeout. All other objects are saved, though the ends of a `Vector` or `Queue` may not be, and the status is 74. |
+
+If another thread took a write guard that outlasts the `Heap` object, the destructor waits up to the timeout for it, and then leaves the heap
+open until the exit. It does not wait once the first thread has called `exit`.
+
 ## Atomic groups
 
 ### Isolation
@@ -308,6 +327,8 @@ a `Codec` [may hide a pointer](../../docs/reference/types.md#codecs-and-pointers
 On local objects a group is [slower than two write guards](../figures/calls.md#groups). A free beside unflushed plain writes about doubles the cost of a small group.
 A heap that uses no group pays two branches for each write.
 
+In the pool, groups take a journal of up to about 4 MiB, for four round trips, in three copies: itself, a twin on other servers, and each shard's share. A full pool lends that from its repair headroom, so overwrites and frees work there. Each server must have room for up to three times the journal, or once in a pool of two. A group that does not fit there throws `PoolFull`. Heaps wait their turn for it, and throw `Unavailable` if the line stands still for their timeout.
+
 ## Tasks
 
 ### Stacks
@@ -328,6 +349,8 @@ A heap that uses no group pays two branches for each write.
 
 A loop stays awake for a moment after its last work, since a reply usually comes sooner than a thread could wake. With operations in progress it then naps, for a small part of the time that
 they have waited, and never past a deadline. With none it sleeps until you make one. Before either, it tells the other threads, which run its share of the visits and send its reads.
+
+The body of a `call` may destroy its own `Loop`, after that loop's pipelines. It then runs to its end, and nothing is resumed. A write that no longer needs to wait may succeed after its deadline.
 
 ## Clones and backups
 
@@ -444,6 +467,16 @@ whose server fails meanwhile. `--timeout` bounds the leader's silence; the walk 
 
 If a lost shard has run out of room for erasures, its heap's saves wait for a forgotten server's return, and so does the stop of a server with a part of such a shard. Forgetting the server again then gives its copy up for good.
 
+`heap get` shows values so:
+
+| Value | In JSON |
+|---|---|
+| An integer | Every digit, so use a JSON reader that keeps 64 bits. One of 128 bits is a string, as are `"nan"` and `"inf"`. |
+| A pointer | `$pointer`, or `null`. Give its `$type` to `--type` if the root's pointers have several. |
+| A variant, a duration or time point | `$index` and `$value`, `$ticks` |
+| An array of `char` that reads as text | `$text` and `$bytes` |
+| What the layout cannot decode: a `Codec`'s bytes, a class with private fields, text that is not UTF-8 | `$type`, and `$bytes` in hexadecimal. If its codec derives from `FieldCodec`, `$as_fields` is how that would read them. |
+
 ## Stored types
 
 Each compiler
@@ -474,3 +507,16 @@ Giving up an object of another heap starts a flush of the value's heap.
 A `HashMap::clear` of values with owning fields can end in the background.
 
 - An exit finishes such a `clear`. If another thread's guard holds it up for the timeout, the exit saves everything else, leaves the map part cleared, and has status 74.
+
+`Heap::collect`: Its table takes about a byte for each ID where IDs are dense, and up to 66 where they are
+  far apart.
+
+## Pipelines
+
+| With batches in progress | |
+|---|---|
+| The destructor | It waits for the visits, but does not call their functions. Those that wait for its caller's own guards fail. It may run on another thread than the batches' own, and visits that are that thread's tasks then fail. If an update fails, the next flush throws [`UnseenFailure`](../../docs/reference/library.md#errors), unless an exception is what ends the pipeline. |
+| `exit(0)` in an `update` | The value is as it was. |
+| `fork()` | The batches go on only in the parent. The child's `poll` throws `Forked`. |
+
+A pipeline's thread runs other threads' visits as it polls. If it stops, they take those back after about 0.1 ms.

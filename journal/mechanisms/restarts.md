@@ -87,3 +87,13 @@ knows nothing of is missing too, until the server has been [briefed](restarts.md
 
 A copy whose checkpoint does not load keeps that file, the segments with its entries, and its place in each census. Each start tries it again, until a record ends or empties the copy.
 Later segments are cut as usual, which such a start reports as a gap.
+
+| Found | Taken for | Cost |
+|---|---|---|
+| A flawed batch that nothing follows, beyond the mark | A torn write. Only one batch is ever unsynced. | It is dropped whole, and the next segment takes its numbers. If it had been synced after all, the disk is an [old one](../../docs/internals/catching-up.md#from-a-disk). |
+| A gap in the log's numbers, or an end before the mark | Damage | Each copy that no later entry of its own, or census, shows to be whole. The reader goes on at the next sound entry, or after a damaged header at the next batch. |
+| A checkpoint that is flawed, unreadable or missing | Damage, which may pass | That copy, for this start |
+| A segment that cannot be read | Unknown | The server does not start, and changes nothing. |
+| A flaw in a heap's first or last record | Damage | That heap's copies |
+
+A census follows any change within a second, plus a millisecond for each copy. So only damage to what was synced in that last second before a crash can pass for a torn write.

@@ -69,6 +69,8 @@ Nothing records which order an object is in, so after a sample of its misses a t
 
 An import hashes with a new seed, so its neighbours come in several requests at once. No guess takes a fetch that is reserved for its heap's real misses, or asks for an object whose free is being finished after a crash.
 
+Each of a pipeline's threads has a server and a socket of its own, and gets the keys that its server holds. Nobody waits for its fetches: they take the slot, as a write does. A late or unusual read goes to the shared links.
+
 ## Partitions and pipelines
 
 Moving state between cores' caches costs more than most accesses. So a runtime has a *partition* for each core, or fewer with a small budget. Each heap's shards are dealt to the partitions by their preferred server,

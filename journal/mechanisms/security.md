@@ -23,6 +23,12 @@ under its parent's keys.
 A server sends all of a reply's packets with one `UDP_SEGMENT` call, or one by one where the route
 cannot segment. A client receives with `UDP_GRO`, and parts joined packets where the channel id recurs.
 
+A request's ID is a hash of its keys and its serial number. The server echoes it, and a client takes a reply
+only for the open request with that ID.
+
+A reply goes to the address that its request came from, so a client may use one channel
+from several sockets. They share the request counter, and never a serial number.
+
 ## The cipher
 
 | Build and processor | AES-128-GCM comes from |
