@@ -1,6 +1,8 @@
 // Each implementation of Gcm against OpenSSL's.
 #include "transport/gcm.hpp"
 
+#include <absl/strings/escaping.h>
+
 #include <cstring>
 #include <vector>
 
@@ -37,6 +39,29 @@ TEST(GcmTest, RefusesAChangeToAnyBit) {
       ASSERT_FALSE(open_with(*gcm, changed.substr(0, 5), changed.substr(5))) << bit;
     }
     EXPECT_EQ(open_with(*gcm, kGcmHeader, whole.substr(5)), plain);
+  }
+}
+
+// Test case 4 of McGrew and Viega, "The Galois/Counter Mode of Operation".
+TEST(GcmTest, MatchesThePublishedVector) {
+  const auto bytes = [](const char* hex) { return absl::HexStringToBytes(hex); };
+  Gcm::Key key{};
+  Gcm::Nonce nonce{};
+  std::memcpy(key.data(), bytes("feffe9928665731c6d6a8f9467308308").data(), key.size());
+  std::memcpy(nonce.data(), bytes("cafebabefacedbaddecaf888").data(), nonce.size());
+  const std::string header = bytes("feedfacedeadbeeffeedfacedeadbeefabaddad2");
+  const std::string plain = bytes(
+      "d9313225f88406e5a55909c5aff5269a86a7a9531534f7da2e4c303d8a318a72"
+      "1c3c0c95956809532fcf0e2449a6b525b16aedf5aa0de657ba637b39");
+  const std::string expected = bytes(
+      "42831ec2217774244b7221b784d0d49ce3aa212f2c02a4e035c17e2329aca12e"
+      "21d514b25466931c7d8f6a5aac84aa051ba30b396a0aac973d58e091"
+      "5bc94fbc3221a5db94fae95ae7121a47");
+  for (const auto& gcm : {Gcm::make(key), Gcm::from_openssl(key), Gcm::from_vaes256(key)}) {
+    if (!gcm) continue;
+    std::string sealed(expected.size(), '\0');
+    gcm->seal(nonce, header, plain, sealed.data(), &sealed[plain.size()]);
+    EXPECT_EQ(sealed, expected);
   }
 }
 
