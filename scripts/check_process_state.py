@@ -30,7 +30,8 @@ class Rule:
 RULES = [
     Rule(hazard=r"(?<![\w>])::(open|close|read|write|send|connect|accept|poll)\(|this_thread::sleep"
                 r"|(?<![\w.>:])(open|close|read|write|send|connect)\([\w.>-]+(get|c_str)\(\)"
-                r"|\b(recv(from)?|sendto|recvm?msg|sendm?msg|p(read|write)|accept4|ppoll|epoll_p?wait2?|fsync"
+                r"|\b(recv(from)?|sendto|recvm?msg|sendm?msg|p(read|write)|accept4"
+                r"|ppoll|epoll_p?wait2?|fsync"
                 r"|eventfd_(read|write)|get(addr|name)info|getrandom|u?sleep|nanosleep|dlopen"
                 r"|iconv_open|f(open|read|write|printf|puts|flush)|pthread_join)\(|\.join\(\)"
                 r"|std::([io]?fstream|random_device|cerr|clog|cout)",
