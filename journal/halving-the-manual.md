@@ -31,6 +31,38 @@ The text in those entries was moved as it stood, and is not kept up to date. So 
 
 The goal was 45,000 by `wc`. Stored and wire formats take about 9,500, and stayed whole, as did the promises and upgrade steps. The pages on owning pointers, stored types, exits and operations hardly changed, since most of their rules are written nowhere else. The next cut is to move single calls' rare cases from the reference into the headers' comments. That was put off because it rebuilds nearly everything.
 
+## The second cut
+
+Release 0.7's features took the manual back to 54,743 words by `wc`, and the goal was 50,000 with them in it. A model read all of it as a newcomer would, beside the headers' comments, and looked for what was said twice.
+
+| Part | Before | After |
+|---|---|---|
+| Internals | 15729 | 13873 |
+| Reference | 15877 | 13403 |
+| Operating | 9469 | 8463 |
+| Guides | 7141 | 6732 |
+| All | 54743 | 49037 |
+
+| What went | Where it is |
+|---|---|
+| The lists of control and data messages | The protocol's headers. The tables are in [coordinator](mechanisms/coordinator.md#messages) and [data protocol](mechanisms/data-protocol.md#messages). |
+| What each alert means | Its summary in `alerts.yml`. The manual keeps what to do. |
+| Rows of *Failures in detail* that were said elsewhere | The promises, the limits and the page on operations |
+| Statements that do not compile, and mistakes with views, in three places each | The porting guide and the limits |
+| Errors, a visitor's rules and a loop's endings | Their headers |
+| Rare cases of sorts, swaps, caches, frees, exits, clones and `heap get` | [Calls](mechanisms/calls.md). The manual keeps the rule that covers them. |
+| How damaged files are judged, why a leader doubts etcd, and each reason why a server may not stop | [Restarts](mechanisms/restarts.md#damaged-files) and [coordinator](mechanisms/coordinator.md). Nodes also log their reasons. |
+| Python's table of times | [Python](python.md#against-c-as-released) |
+
+About 4,800 words moved to the journal, so again the project has hardly fewer. The rare cases in the sixth row belong in the headers, where a change would have to keep them true. They are not there yet, for the same reason as before. The stored formats, the operators' JSON calls and the table of folders stayed, since nothing else states them.
+
+The reading also found these faults:
+
+- The page of alternatives still said that no other language has a binding, that all data is in RAM twice, and that a query reads every row.
+- No page said how to replace a server. The steps lay in three places.
+- The concepts said that only one process can open a heap, with no word of published ones.
+- A "version" was a release, a published heap or a write's number, and a "copy" was a shard's or a clone. Releases and clones now have their own names. "Twin", "segment", "mark" and "keeper" still have two meanings or more in the internals, as they do in the code.
+
 ## The installed manual
 
 Its links were written for the source tree. Installing the journal and tests too would have mended them, but put a thousand files into the package. Instead `cmake/relink_manual.cmake` points each link at the installed file, or replaces it with the file's name in the source. The same check as the repository's then runs on the installation.
