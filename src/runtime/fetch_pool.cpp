@@ -39,8 +39,10 @@ Fetch* FetchPool::try_take_beyond(const Fetch& stretch, const Reserve* reserve) 
   for (Fetch& fetch : reserve != nullptr ? reserve->fetches_ : std::span<Fetch>()) {
     if (try_claim(fetch)) return &fetch;
   }
-  for (std::uint32_t offset = kStretch; offset < common_count_; ++offset) {
-    Fetch& fetch = at((number_of(stretch) + offset) & (common_count_ - 1));
+  // It goes on from the last one that it took, or a stream would pass all of its own for each.
+  static constinit thread_local std::uint32_t offset = 0;
+  for (std::uint32_t tries = 0; tries < common_count_; ++tries) {
+    Fetch& fetch = at((number_of(stretch) + ++offset) & (common_count_ - 1));
     if (try_claim(fetch)) return &fetch;
   }
   return nullptr;
