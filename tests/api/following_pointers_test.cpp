@@ -1,4 +1,5 @@
 // Where linked objects lie, what a miss on one brings along, and that it is never out of date.
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <map>
@@ -8,6 +9,8 @@
 
 #include "base/pause_point.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
 #include "support/small_heap.hpp"
@@ -18,6 +21,11 @@ struct ForkedNode {
   Ptr<ForkedNode> next;
   Ptr<ForkedNode> aside;
   std::uint64_t value = 0;
+};
+
+struct NodeReport {
+  Ptr<ForkedNode> subject;
+  std::array<char, 2000> text{};
 };
 
 namespace {
@@ -112,6 +120,59 @@ TEST_F(FollowingPointersTest, ObjectsThatAllPointToOneStillFillShardsEvenly) {
     ++counts[shard_of(node)];
   }
   EXPECT_LT(counts[shard_of(hub)], 750U);
+}
+
+// The others keep the pages of IDs turning. They may be far smaller, or soon freed.
+TEST_F(FollowingPointersTest, ARareKindOfObjectThatPointsToOneStillFillsShardsEvenly) {
+  std::vector<Node> old(4000);
+  std::ranges::generate(old, [&] { return heap().make<ForkedNode>(); });
+  const Node hub = old.front();
+  std::size_t reports_with_hub = 0;
+  Dice dice(1);
+  for (std::size_t i = 0; i < 800; ++i) {
+    for (int j = 0; j < 49; ++j) heap().make<ForkedNode>(old[dice.below(old.size())]);
+    reports_with_hub += shard_of(heap().make<NodeReport>(hub)) == shard_of(hub) ? 1 : 0;
+  }
+  EXPECT_LT(reports_with_hub, 120U);
+}
+
+class PlacedObjectsTest : public FollowingPointersTest {
+ protected:
+  static constexpr std::size_t kPlaced = 14'000;  // More than a run of IDs gives.
+
+  void SetUp() override {
+    FollowingPointersTest::SetUp();
+    std::vector<Node> old(4000);
+    std::ranges::generate(old, [&] { return heap().make<ForkedNode>(); });
+    Dice dice(1);
+    std::ranges::generate(made_, [&] { return heap().make<ForkedNode>(old[dice.below(3900)]); });
+    close_heap();
+  }
+  /// How many were neither resident nor on their way when a new thread came to them.
+  std::size_t unforeseen() {
+    const Heap roomy = Heap::open("test", {.runtime = Runtime({.budget_bytes = 256 << 20})});
+    std::size_t count = 0;
+    on_new_thread([&] {
+      runtime::CoreSpace& objects = runtime::core_of(made_[0].space());
+      for (const Node node : made_) {
+        count += objects.heap().engine().store().index.peek(objects.hash(node.key())) == 0 ? 1 : 0;
+        node.load();
+      }
+    });
+    RecordProperty("unforeseen", static_cast<int>(count));
+    return count;
+  }
+
+  std::vector<Node> made_{kPlaced};
+};
+
+TEST_F(PlacedObjectsTest, AreStreamedInTheOrderOfTheirMaking) {
+  EXPECT_LT(unforeseen(), kPlaced / 10);
+}
+
+TEST_F(PlacedObjectsTest, AreStreamedInTheReverseOrder) {
+  std::ranges::reverse(made_);
+  EXPECT_LT(unforeseen(), kPlaced / 10);
 }
 
 TEST_F(FollowingPointersTest, AMissBringsWhatTheProgramHasBeenUsing) {

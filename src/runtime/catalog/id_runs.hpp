@@ -7,12 +7,13 @@
 #include <cstdint>
 
 #include "base/spin_lock.hpp"
+#include "runtime/formats/making_order.hpp"
 
 namespace farheap::runtime {
 
 class IdRuns {
  public:
-  static constexpr std::uint64_t kRunIds = std::uint64_t{1} << 14;
+  static constexpr std::uint64_t kRunIds = MakingOrder::kRunIds;
 
   /// `take_run()` returns the first of `kRunIds` unused IDs, which is a multiple of that number.
   std::uint64_t next(std::uint32_t thread, auto take_run) {

@@ -3,51 +3,47 @@
 #include <algorithm>
 #include <mutex>
 
-#include "farheap/object_id.hpp"
-#include "protocol/object.hpp"
 #include "runtime/catalog/id_runs.hpp"
-#include "runtime/formats/making_order.hpp"
 
 namespace farheap::runtime {
 namespace {
 
-constexpr std::uint32_t kMostBands = 256;
-constexpr std::uint64_t kIdsOfBandInPage = 16;
+// Enough for the longest chain that a server follows.
+constexpr std::uint64_t kIdsBeyondShare = protocol::kMaxFollowedForKey + 1;
 
 }  // namespace
 
-NearIds::NearIds(std::uint64_t seed, std::uint32_t shard_count)
-    : seed_(seed),
-      bands_(std::min(shard_count, kMostBands)),
-      page_ids_(std::max(MakingOrder::kPageIds, bands_ * kIdsOfBandInPage)) {}
-
-inline std::uint32_t NearIds::band_of(std::uint64_t id) const {
-  return protocol::shard_of(protocol::key_hash(seed_, ObjectId{0, id}.key()), bands_);
-}
-
 [[gnu::flatten]] std::optional<std::uint64_t> NearIds::next(std::uint32_t thread,
                                                             std::uint64_t other,
+                                                            protocol::ValueKind kind,
                                                             FunctionRef<std::uint64_t()> take_run) {
+  const std::uint64_t page_ids = order_.page_ids();
   Lane& lane = lanes_[thread % lanes_.size()];
   std::unique_lock lock(lane.lock);
-  if (lane.page + (2 * page_ids_) > lane.end) {
+  if (lane.page + (2 * page_ids) > lane.end) {
     lock.unlock();  // It may wait for the pool.
     const std::uint64_t first = take_run();
     lock.lock();
-    lane.cursors.assign(bands_, first);
+    lane.cursors.assign(order_.bands(), first);
     lane.page = first;
     lane.end = first + IdRuns::kRunIds;
     lane.given_in_page = 0;
   }
-  const std::uint32_t band = band_of(other);
-  const std::uint64_t limit = lane.page + (2 * page_ids_);
+  const std::uint32_t band = order_.band_of(other);
+  Given& given = lane.kinds[kind];
+  given.by_band.resize(order_.bands());
+  if (given.by_band[band] >= (given.total * 4 / 3 / order_.bands()) + kIdsBeyondShare)
+    return std::nullopt;
+  const std::uint64_t limit = lane.page + (2 * page_ids);
   std::uint64_t id = std::max(lane.cursors[band], lane.page);
-  while (id < limit && band_of(id) != band) ++id;
+  while (id < limit && order_.band_of(id) != band) ++id;
   lane.cursors[band] = std::min(id + 1, limit);
   if (id == limit) return std::nullopt;
+  ++given.by_band[band];
+  ++given.total;
   // The IDs that are left over let a shard be asked for more often than the others for a while.
-  if (++lane.given_in_page == page_ids_ * 3 / 4) {
-    lane.page += page_ids_;
+  if (++lane.given_in_page == page_ids * 3 / 4) {
+    lane.page += page_ids;
     lane.given_in_page = 0;
   }
   return id;

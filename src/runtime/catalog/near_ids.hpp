@@ -1,30 +1,40 @@
 // Hands out IDs that lie in a chosen shard, so that one server can follow a chain of pointers.
 //
 // Each shard goes up through the same pages of IDs, taking those that hash to it, and may run only
-// one page ahead of the rest. So no shard gets more than a third over its share, however many
-// objects point to one, and objects that are made in a row still have close IDs. Thread-safe.
+// one page ahead of the rest. So objects that are made in a row still have close IDs.
+//
+// No shard gets much more than a third over its share of any kind of value, however many of them
+// point to one object. Kinds are counted apart, since a rare one may be the largest or live the
+// longest. Thread-safe.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
+#include "protocol/following.hpp"
+#include "runtime/formats/near_order.hpp"
 
 namespace farheap::runtime {
 
 class NearIds {
  public:
-  /// `seed` is that of the objects' container.
-  NearIds(std::uint64_t seed, std::uint32_t shard_count);
+  explicit NearIds(NearOrder order) : order_(order) {}
 
   /// Nothing if the shard of `other` has had its share. `take_run` is as for `IdRuns`.
   std::optional<std::uint64_t> next(std::uint32_t thread, std::uint64_t other,
+                                    protocol::ValueKind kind,
                                     FunctionRef<std::uint64_t()> take_run);
 
  private:
+  struct Given {
+    std::uint64_t total = 0;
+    std::vector<std::uint64_t> by_band;
+  };
   struct alignas(kCacheLineBytes) Lane {
     SpinLock lock;
     /// The first ID of the present page, and the end of its run.
@@ -33,14 +43,10 @@ class NearIds {
     std::uint64_t given_in_page = 0;
     /// For each band, the ID after its last.
     std::vector<std::uint64_t> cursors;
+    std::map<protocol::ValueKind, Given> kinds;
   };
 
-  std::uint32_t band_of(std::uint64_t id) const;
-
-  const std::uint64_t seed_;
-  /// A band is a shard, unless there are very many.
-  const std::uint32_t bands_;
-  const std::uint64_t page_ids_;
+  const NearOrder order_;
   std::array<Lane, 16> lanes_;
 };
 

@@ -21,11 +21,14 @@ ObjectIds::Next ObjectIds::next(std::uint32_t thread, const Object& object, Take
 std::optional<std::uint64_t> ObjectIds::next_near(std::uint32_t thread, const Object& object,
                                                   TakeRun take_run) {
   if (object.value_bytes > protocol::kMaxFollowedValueBytes) return std::nullopt;
-  if (object.near != 0) return near_.next(thread, object.near, take_run);
+  const auto next_to = [&](std::uint64_t other) {
+    return near_.next(thread, other, object.pointers.kind, take_run);
+  };
+  if (object.near != 0) return next_to(object.near);
   const auto is_just_made = [&](std::uint64_t id) { return has_just_made(thread, id); };
   if (std::ranges::any_of(object.pointers.all(), is_just_made)) return std::nullopt;
   for (const std::uint64_t other : object.pointers.all()) {
-    if (const std::optional<std::uint64_t> id = near_.next(thread, other, take_run)) return id;
+    if (const std::optional<std::uint64_t> id = next_to(other)) return id;
   }
   return std::nullopt;
 }

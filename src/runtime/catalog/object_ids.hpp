@@ -38,7 +38,7 @@ class ObjectIds {
 
   /// `seed` is that of the objects' container.
   ObjectIds(std::uint64_t seed, std::uint32_t shard_count)
-      : order_(MakingOrder::by_shard(seed)), near_(seed, shard_count) {}
+      : order_(MakingOrder::by_shard(seed)), near_(NearOrder(seed, shard_count)) {}
 
   Next next(std::uint32_t thread, const Object& object, TakeRun take_run);
   /// The first unused position of the run that this one is in, if a thread is still drawing on it.
@@ -47,8 +47,6 @@ class ObjectIds {
   }
 
  private:
-  static_assert(IdRuns::kRunIds % MakingOrder::kPageIds == 0, "a page must have one order");
-
   std::optional<std::uint64_t> next_near(std::uint32_t thread, const Object& object,
                                          TakeRun take_run);
   bool has_just_made(std::uint32_t thread, std::uint64_t id) const;

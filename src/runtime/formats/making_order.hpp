@@ -18,6 +18,7 @@ inline constexpr std::size_t kLargestNeighbourBytes = 2048;
 class MakingOrder {
  public:
   static constexpr std::uint64_t kPageIds = 1024;
+  static constexpr std::uint64_t kRunIds = 16 * kPageIds;
 
   static MakingOrder plain() { return MakingOrder(std::nullopt); }
   /// `seed` is that of the objects' container.

@@ -11,12 +11,15 @@
 #include "runtime/heap/neighbours.hpp"
 #include "runtime/heap/walks.hpp"
 #include "runtime/prefetch/attention.hpp"
+#include "runtime/prefetch/page_stream.hpp"
 
 namespace farheap::runtime {
 namespace {
 
 constexpr std::uint32_t kAccessesAfterMiss = 64;
 constexpr std::uint32_t kAccessesAfterFetch = 1024;
+// A page takes at most this fraction of the local budget, or it would be evicted before its use.
+constexpr std::size_t kBudgetShareOfPage = 24;
 
 constinit thread_local bool just_missed = false;
 constinit thread_local std::size_t misses_to_ignore = 0;
@@ -38,6 +41,7 @@ struct Habits {
   }
 
   Attention attention;
+  PageStream pages;
   InOrder plain{.walks = Walks(Neighbourhoods())};
   /// It starts more warily, or random accesses would waste twice as many fetches.
   InOrder by_shard{.walks = Walks(Neighbourhoods(10))};
@@ -65,6 +69,37 @@ void fetch_together(CoreSpace& objects, std::span<const std::uint64_t> ids, Acce
     misses.expect_start(wanted.back().hash);
   }
   misses.prefetch(objects, wanted, access);
+}
+
+Walks::Outcome follow_walks(CoreSpace& objects, Habits& all, const Walks::Step& step) {
+  Walks::Outcome outcome;
+  all.in_each_order(objects, step.id, [&](auto& habits, const MakingOrder& order) {
+    if (outcome.is_on_walk) return;
+    outcome = habits.walks.visit(objects, order, step);
+    if (outcome.is_on_walk) {
+      all.plain_is_first = order.is_plain();
+    } else {
+      habits.neighbours.visit(order, step.id, step.value_bytes, step.missed);
+    }
+  });
+  return outcome;
+}
+
+// For the first use of an object that may have been placed near another. Returns whether it has
+// fetched anything.
+bool follow_pages_or_walks(CoreSpace& objects, Habits& all, const Walks::Step& step) {
+  CoreHeap& heap = objects.heap();
+  const NearOrder order(heap.hooks().seed_at_making(step.id), heap.shard_count());
+  const bool has_room = order.page_ids() * Entry::bytes_for(sizeof step.id, step.value_bytes) <=
+                        heap.budget().limit_bytes() / kBudgetShareOfPage;
+  if (!has_room || !all.pages.expects(order, step.id)) {
+    const Walks::Outcome outcome = follow_walks(objects, all, step);
+    if (!has_room || outcome.is_on_walk) return outcome.has_fetched;
+  }
+  // In the order by shard, a block takes few requests.
+  const ItemRange block = all.pages.visit(order, step.id, step.missed);
+  return !block.empty() && all.by_shard.walks.fetch_block(
+                               objects, MakingOrder::by_shard(objects.seed()), block, step);
 }
 
 }  // namespace
@@ -110,17 +145,10 @@ void ObjectWatch::follow(CoreSpace& objects, std::string_view key, const Entry* 
   if (is_first_use && access == Access::kNormal)
     objects.heap().fetcher().follower().note_first_use(objects, step.id, entry->value());
   auto& all = per_thread<Habits>();
-  Walks::Outcome outcome;
-  all.in_each_order(objects, step.id, [&](auto& habits, const MakingOrder& order) {
-    if (outcome.is_on_walk) return;
-    outcome = habits.walks.visit(objects, order, step);
-    if (outcome.is_on_walk) {
-      all.plain_is_first = order.is_plain();
-    } else {
-      habits.neighbours.visit(order, step.id, value_bytes, step.missed);
-    }
-  });
-  if (!outcome.has_fetched) return;
+  const bool has_fetched = is_first_use && value_bytes <= protocol::kMaxFollowedValueBytes
+                               ? follow_pages_or_walks(objects, all, step)
+                               : follow_walks(objects, all, step).has_fetched;
+  if (!has_fetched) return;
   accesses_left = kAccessesAfterFetch;
   all.attention.wake();
 }

@@ -51,6 +51,15 @@ Walks::Outcome Walks::visit(CoreSpace& objects, const MakingOrder& order, const 
   return {true, fetch(objects, order, plan, step.access, most_bytes)};
 }
 
+bool Walks::fetch_block(CoreSpace& objects, const MakingOrder& order, ItemRange positions,
+                        const Step& step) {
+  if (!kAllPositions.contains(positions.begin)) return false;
+  const PrefetchPlan plan{.first_item = positions.begin,
+                          .stride = 1,
+                          .count = static_cast<std::uint32_t>(positions.size())};
+  return fetch(objects, order, plan, step.access, kMostTimesUsualSize * step.value_bytes);
+}
+
 bool Walks::is_worth_sorting(const Step& step) {
   const std::uint64_t page = step.id / MakingOrder::kPageIds;
   if (mark_of(page) == static_cast<std::uint16_t>(page)) {

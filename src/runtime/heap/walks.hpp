@@ -32,6 +32,9 @@ class Walks {
 
   /// Call it for each access.
   Outcome visit(CoreSpace& objects, const MakingOrder& order, const Step& step);
+  /// For a walk that something else has found. Returns whether any of them was not resident.
+  bool fetch_block(CoreSpace& objects, const MakingOrder& order, ItemRange positions,
+                   const Step& step);
 
  private:
   bool is_worth_sorting(const Step& step);
