@@ -49,7 +49,9 @@ Its p99 at 10 M/s was 233, 181 and 212 µs, against 179, 133 and 167. Four more 
 No cause was found, and none of this has been timed on an idle machine.
 
 An ID is chosen to hash to the wanted shard. Each shard goes up through the same page of 1,024 IDs, and the page turns when three quarters are used. A shard that is a page ahead gets no more, so a million
-pointers to one object cannot fill a server. An object that points to one of its thread's last 16 keeps the old order, which streams.
+pointers to one object cannot fill a server. Each kind of value is also counted apart, and a shard gets at most a third over its share of it, and 32 more.
+Without that, when every 50th object was 40 times as large and pointed to one hub, 555 of 800 lay in the hub's shard. The counts are an owner's, and know nothing of frees. So objects of
+one kind that point to a hub and outlive the rest still gather, as do those of many owners that each make a few. An object that points to one of its thread's last 16 keeps the old order, which streams.
 
 A heap that asks for a width keeps it until its server is 90% full, where others widen at 70%. That level, we think, is what undid the trial's width. Narrowing an old heap first stopped at three servers,
 since partner shards must not share both of theirs. The gatherer now moves a second copy to part them. A thread's own link still leads to a server's first worker, so a narrow heap uses the others only once that has a queue.
@@ -64,15 +66,28 @@ since partner shards must not share both of theirs. The gatherer now moves a sec
 | `tree`: a random descent of eight levels | 0.90 → 1.76 | 373 → 174 |
 | `record`: four pointers, of which three are used | 1.00 → 3.45 | 331 → 108 |
 | `unfollowed`: only the heads of chains are read | 1.57 → 1.72 | 182 → 165 |
-| `scan`: objects that point to old ones, read in their own order, with the pointers unused | **4.32, 4.53 → 1.63, 1.63** | 282, 260 → 237, 222 |
+| `scan`: objects that point to old ones, read in their own order, with the pointers unused | 4.32, 4.53 → 1.63, 1.63, before the [next section](#scanning-placed-objects) | 282, 260 → 237, 222 |
 
 The tree fetches 2.2 times as many objects. Following and placing were not timed apart, but for the trial's 0.69 M/s against 0.96 when a server held two thirds of the shards.
 
-**The scan is the price.** Its objects no longer have consecutive positions, so only blocks of 64 IDs are fetched ahead, from all servers. A program that has the pointers can `prefetch` them. One that
-also follows each pointer missed once for each object before, too. We kept the default, since a chain has no such way out.
+## Scanning placed objects
 
-A detector of accesses that drift upwards took the scan to 2.16 and 2.22 M/s, with a p99 of 535 µs, and to nothing better at a cap of 64 MiB. It also made 1,000 random reads of a small heap fetch 1,400 objects.
-It is in "Stream objects that were placed near others and are read in their order", and left in "Remove the streaming of objects that were placed near others". Untried: placing only an object that points to its own type.
+Placed objects have no consecutive positions, so no stream formed, and the scan missed several times in each block of 64 IDs. When an object is made, nothing tells a scan's from a chain's, so
+the reader must mend it. These are single runs of 1.5 s at a cap of 256 MiB.
+
+| Reader | Data | M/s | p99, µs | The same without placing, M/s |
+|---|---|---|---|---|
+| As it was | 1,500 MiB | 1.58, 1.75 | 228, 207 | 4.01, 4.13, with 15% hits |
+| A detector of accesses that drift upwards, which fetches 256 plain IDs at a time | | 2.16, 2.22 | 535 | 4.32, 4.53 |
+| `PageStream`, which fetches the next page in the order by shard | 1,500 MiB | 2.20, 2.06 | 1,043, 1,121 | 4.01, 4.13 |
+| And only one block for every 32 uses | 2,500 MiB | 2.59 | 215 | 3.27, with 4% hits |
+
+The first detector also made 1,000 random reads of a small heap fetch 1,400 objects. It is in "Stream objects that were placed near others and are read in their order", and left in
+"Remove the streaming of objects that were placed near others". `PageStream` asks instead that each shard's IDs come in order, which random reads fail in a heap of any size.
+
+**Some loss remains:** 1.4 IDs are fetched for each object, since a page's unused quarter cannot be told from the rest. Fuller pages would refuse more chains.
+Three later changes have not been timed on a quiet machine. The other walks, which took about a tenth of the reader's time, skip what the stream expects.
+The search for a free fetch goes on where it stopped: it was the largest item in the profile, with and without placing. And a block goes for every 16 uses, to be there before the first shard enters the next page.
 
 ## Wrong guesses
 

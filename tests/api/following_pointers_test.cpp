@@ -166,13 +166,11 @@ class PlacedObjectsTest : public FollowingPointersTest {
   std::vector<Node> made_{kPlaced};
 };
 
-TEST_F(PlacedObjectsTest, AreStreamedInTheOrderOfTheirMaking) {
-  EXPECT_LT(unforeseen(), kPlaced / 10);
-}
+TEST_F(PlacedObjectsTest, AreStreamedInTheOrderOfTheirMaking) { EXPECT_LT(unforeseen(), 1000U); }
 
 TEST_F(PlacedObjectsTest, AreStreamedInTheReverseOrder) {
   std::ranges::reverse(made_);
-  EXPECT_LT(unforeseen(), kPlaced / 10);
+  EXPECT_LT(unforeseen(), 1500U);
 }
 
 TEST_F(FollowingPointersTest, AMissBringsWhatTheProgramHasBeenUsing) {

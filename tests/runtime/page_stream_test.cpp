@@ -73,7 +73,7 @@ TEST_P(PageStreamTest, GoesOnThoughEachObjectLeadsToAnotherElsewhere) {
 }
 
 TEST_P(PageStreamTest, FetchesNothingForRandomUsesOfFewObjectsOrMany) {
-  for (const std::size_t count : {700, 3000, 60'000}) {
+  for (const std::size_t count : {700U, 3000U, 60'000U}) {
     std::vector<std::uint64_t> ids = place(count);
     std::ranges::shuffle(ids, random_);
     EXPECT_EQ(use(ids).fetched, 0U) << count;

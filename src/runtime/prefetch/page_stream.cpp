@@ -18,7 +18,8 @@ constexpr int kStraysToMove = 3;
 constexpr std::int64_t kMeanGapsInLongestStep = 4;
 // Some bands go on into the next page before the rest, with about a 16th of its IDs.
 constexpr std::uint64_t kShareOfPageToEnter = 8;
-constexpr std::uint64_t kUsesPerBlockAhead = PageStream::kBlockIds / 2;
+// The next page is then there before the first band goes on into it.
+constexpr std::uint64_t kUsesPerBlockAhead = 16;
 
 }  // namespace
 
@@ -59,7 +60,8 @@ ItemRange PageStream::visit(const NearOrder& order, std::uint64_t id, bool misse
 }
 
 bool PageStream::expects(const NearOrder& order, std::uint64_t id) const {
-  return std::abs(evidence_) >= kEvidenceToFetch && is_beside(id / order.page_ids());
+  return std::abs(evidence_) >= kEvidenceToFetch && fetched_ids_ >= order.page_ids() &&
+         is_beside(id / order.page_ids());
 }
 
 void PageStream::weigh_step(const NearOrder& order, std::uint64_t id) {
