@@ -1,5 +1,5 @@
 // Which orders of use make a thread fetch pages of placed objects, and how much it then fetches.
-#include "runtime/prefetch/page_stream.hpp"
+#include "runtime/heap/page_stream.hpp"
 
 #include <gtest/gtest.h>
 

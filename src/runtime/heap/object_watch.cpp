@@ -9,9 +9,9 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/neighbours.hpp"
+#include "runtime/heap/page_stream.hpp"
 #include "runtime/heap/walks.hpp"
 #include "runtime/prefetch/attention.hpp"
-#include "runtime/prefetch/page_stream.hpp"
 
 namespace farheap::runtime {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/prefetch/page_stream.hpp"
+#include "runtime/heap/page_stream.hpp"
 
 #include <algorithm>
 #include <cstdlib>
