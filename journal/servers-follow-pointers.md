@@ -80,14 +80,17 @@ the reader must mend it. These are single runs of 1.5 s at a cap of 256 MiB.
 | As it was | 1,500 MiB | 1.58, 1.75 | 228, 207 | 4.01, 4.13, with 15% hits |
 | A detector of accesses that drift upwards, which fetches 256 plain IDs at a time | | 2.16, 2.22 | 535 | 4.32, 4.53 |
 | `PageStream`, which fetches the next page in the order by shard | 1,500 MiB | 2.20, 2.06 | 1,043, 1,121 | 4.01, 4.13 |
-| And only one block for every 32 uses | 2,500 MiB | 2.59 | 215 | 3.27, with 4% hits |
+| And only one block for every 32 uses: chosen | 2,500 MiB | 2.59 | 215 | 3.27, with 4% hits |
 
 The first detector also made 1,000 random reads of a small heap fetch 1,400 objects. It is in "Stream objects that were placed near others and are read in their order", and left in
 "Remove the streaming of objects that were placed near others". `PageStream` asks instead that each shard's IDs come in order, which random reads fail in a heap of any size.
 
 **Some loss remains:** 1.4 IDs are fetched for each object, since a page's unused quarter cannot be told from the rest. Fuller pages would refuse more chains.
-Three later changes have not been timed on a quiet machine. The other walks, which took about a tenth of the reader's time, skip what the stream expects.
-The search for a free fetch goes on where it stopped: it was the largest item in the profile, with and without placing. And a block goes for every 16 uses, to be there before the first shard enters the next page.
+The search for a free fetch was the largest item in the profile, with and without placing. It now goes on where it stopped, which has not been timed on a quiet machine.
+
+Two more changes lost at a cap of 64 MiB, where the chosen reader sends 0.31 packets an access and the old one 0.46. Hiding the stream's objects from the other walks, which take a tenth of the reader's time,
+made that 0.35. A block for every 16 uses then made it 0.46 to 0.52. We think that fetches run out, and that the other walks ask again for what was dropped.
+They are in "Stream placed objects by the page, and spread each kind of them evenly" and "Fetch the next page sooner, and record how placed objects are scanned", and left in "Let the other walks see a page stream's objects, and slow it again".
 
 ## Wrong guesses
 

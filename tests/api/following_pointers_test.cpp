@@ -170,7 +170,7 @@ TEST_F(PlacedObjectsTest, AreStreamedInTheOrderOfTheirMaking) { EXPECT_LT(unfore
 
 TEST_F(PlacedObjectsTest, AreStreamedInTheReverseOrder) {
   std::ranges::reverse(made_);
-  EXPECT_LT(unforeseen(), 1500U);
+  EXPECT_LT(unforeseen(), 1000U);
 }
 
 TEST_F(FollowingPointersTest, AMissBringsWhatTheProgramHasBeenUsing) {

@@ -87,19 +87,17 @@ Walks::Outcome follow_walks(CoreSpace& objects, Habits& all, const Walks::Step& 
 
 // For the first use of an object that may have been placed near another. Returns whether it has
 // fetched anything.
-bool follow_pages_or_walks(CoreSpace& objects, Habits& all, const Walks::Step& step) {
+bool follow_pages(CoreSpace& objects, Habits& all, const Walks::Step& step) {
   CoreHeap& heap = objects.heap();
   const NearOrder order(heap.hooks().seed_at_making(step.id), heap.shard_count());
-  const bool has_room = order.page_ids() * Entry::bytes_for(sizeof step.id, step.value_bytes) <=
-                        heap.budget().limit_bytes() / kBudgetShareOfPage;
-  if (!has_room || !all.pages.expects(order, step.id)) {
-    const Walks::Outcome outcome = follow_walks(objects, all, step);
-    if (!has_room || outcome.is_on_walk) return outcome.has_fetched;
-  }
-  // In the order by shard, a block takes few requests.
   const ItemRange block = all.pages.visit(order, step.id, step.missed);
-  return !block.empty() && all.by_shard.walks.fetch_block(
-                               objects, MakingOrder::by_shard(objects.seed()), block, step);
+  if (block.empty()) return false;
+  const std::size_t page_bytes =
+      order.page_ids() * Entry::bytes_for(sizeof step.id, step.value_bytes);
+  if (page_bytes > heap.budget().limit_bytes() / kBudgetShareOfPage) return false;
+  // In the order by shard, a block takes few requests.
+  return all.by_shard.walks.fetch_block(objects, MakingOrder::by_shard(objects.seed()), block,
+                                        step);
 }
 
 }  // namespace
@@ -145,10 +143,10 @@ void ObjectWatch::follow(CoreSpace& objects, std::string_view key, const Entry* 
   if (is_first_use && access == Access::kNormal)
     objects.heap().fetcher().follower().note_first_use(objects, step.id, entry->value());
   auto& all = per_thread<Habits>();
-  const bool has_fetched = is_first_use && value_bytes <= protocol::kMaxFollowedValueBytes
-                               ? follow_pages_or_walks(objects, all, step)
-                               : follow_walks(objects, all, step).has_fetched;
-  if (!has_fetched) return;
+  Walks::Outcome outcome = follow_walks(objects, all, step);
+  if (!outcome.is_on_walk && is_first_use && value_bytes <= protocol::kMaxFollowedValueBytes)
+    outcome.has_fetched = follow_pages(objects, all, step);
+  if (!outcome.has_fetched) return;
   accesses_left = kAccessesAfterFetch;
   all.attention.wake();
 }

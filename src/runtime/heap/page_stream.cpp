@@ -18,8 +18,7 @@ constexpr int kStraysToMove = 3;
 constexpr std::int64_t kMeanGapsInLongestStep = 4;
 // Some bands go on into the next page before the rest, with about a 16th of its IDs.
 constexpr std::uint64_t kShareOfPageToEnter = 8;
-// The next page is then there before the first band goes on into it.
-constexpr std::uint64_t kUsesPerBlockAhead = 16;
+constexpr std::uint64_t kUsesPerBlockAhead = PageStream::kBlockIds / 2;
 
 }  // namespace
 
@@ -57,11 +56,6 @@ ItemRange PageStream::visit(const NearOrder& order, std::uint64_t id, bool misse
   uses_since_block_ = 0;
   fetched_ids_ += kBlockIds;
   return {first, first + kBlockIds};
-}
-
-bool PageStream::expects(const NearOrder& order, std::uint64_t id) const {
-  return std::abs(evidence_) >= kEvidenceToFetch && fetched_ids_ >= order.page_ids() &&
-         is_beside(id / order.page_ids());
 }
 
 void PageStream::weigh_step(const NearOrder& order, std::uint64_t id) {

@@ -21,8 +21,6 @@ class PageStream {
   /// Call it for each first use that no other walk explains, with whether that had to wait. It
   /// returns what to fetch. The blocks of a page may be taken as positions in any order of it.
   ItemRange visit(const NearOrder& order, std::uint64_t id, bool missed);
-  /// Whether the stream would explain a use of this object, so that no other walk need see it.
-  bool expects(const NearOrder& order, std::uint64_t id) const;
 
  private:
   bool is_beside(std::uint64_t page) const { return page + 1 >= page_ && page <= page_ + 1; }
