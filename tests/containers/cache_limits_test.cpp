@@ -1,5 +1,7 @@
 // What a cache keeps when a store is refused or a clear is under way, and the keys that it takes.
+#include <atomic>
 #include <future>
+#include <memory>
 #include <thread>
 #include <tuple>
 #include <vector>
@@ -46,6 +48,62 @@ TEST_F(CacheLimitsTest, AStoreThatIsOverTheBudgetDropsNothing) {
   Texts cache = filled(kSmallBudgetBytes + 1000);
   EXPECT_THROW(cache.put(0, std::string(kSmallBudgetBytes, 'z')), BudgetExceeded);
   expect_unchanged(cache);
+}
+
+// Returns how many records of the line were judged.
+int judged_during(auto work) {
+  const auto judged = std::make_shared<std::atomic<int>>(0);
+  const PauseAction count("cache.sweeping", [judged] { ++*judged; });
+  work();
+  return *judged;
+}
+
+TEST_F(CacheLimitsTest, EachStoreDropsOnlyALittleOfWhatALowerCapacityLeavesOver) {
+  const std::uint64_t full_bytes = filled(2U << 20).used_bytes();
+  auto cache = heap().root<Texts>("cache", full_bytes / 2);
+  int key = kEntries;
+  for (std::uint64_t before = full_bytes; before > full_bytes / 2; ++key) {
+    std::uint64_t after = 0;
+    ASSERT_LE(judged_during([&] {
+                cache.put(key, pattern(key, 1000));
+                after = cache.used_bytes();
+              }),
+              33);
+    ASSERT_LT(after, before);
+    ASSERT_EQ(cache.get(key), pattern(key, 1000));
+    before = after;
+  }
+  EXPECT_EQ(key - kEntries, 16);
+  EXPECT_EQ(cache.size(), kEntries / 2);
+}
+
+TEST_F(CacheLimitsTest, AnExcessShrinksThoughEveryEntryIsInUse) {
+  const std::uint64_t full_bytes = filled(2U << 20).used_bytes();
+  auto cache = heap().root<Texts>("cache", full_bytes / 2);
+  for (int key = 0; key < kEntries; ++key) ASSERT_TRUE(cache.get(key));
+  cache.put(kEntries - 1, "shorter");  // It needs no room of its own.
+  EXPECT_EQ(cache.size(), kEntries - 1);
+}
+
+TEST_F(CacheLimitsTest, NoOneStoreSweepsAllTheRecordsOfErasedEntries) {
+  constexpr int kErased = 20'000;
+  constexpr std::uint64_t kEntryBytes = (2 * sizeof(int)) + kCacheEntryOverheadBytes;
+  constexpr int kMostEntries = 3 * kErased;
+  auto cache = heap().root<Cache<int, int>>("cache", kMostEntries * kEntryBytes);
+  int key = 0;
+  for (; key < kMostEntries; ++key) cache.put(key, key);
+  for (int oldest = 0; oldest < kErased; ++oldest) ASSERT_TRUE(cache.erase(oldest));
+  for (; key < kMostEntries + kErased; ++key) cache.put(key, key);
+  ASSERT_EQ(cache.size(), kMostEntries);
+  for (const int end = key + 10; key < end; ++key) {
+    ASSERT_LT(judged_during([&] {
+                cache.put(key, key);
+                EXPECT_LE(cache.size(), kMostEntries + 4);
+              }),
+              kErased / 4);
+    ASSERT_EQ(cache.get(key), key);
+  }
+  EXPECT_EQ(cache.size(), kMostEntries);
 }
 
 TEST_F(CacheLimitsTest, ClearKeepsWhatIsStoredWhileItAppliesWaitingPuts) {

@@ -81,7 +81,7 @@ TEST_F(CacheTest, DropsExactlyWhatItsPolicySays) {
     close_heap();
   }
   auto smaller = heap().root<Blobs>("cache", 100'000);
-  smaller.put(1, "one");
+  for (std::uint64_t key = 0; key < 400; ++key) smaller.put(400 - key, "one");
   EXPECT_LE(smaller.used_bytes(), 100'000U);
   EXPECT_THROW(smaller.put(1, std::string(100'000, 'x')), InvalidArgument);
   EXPECT_EQ(smaller.get(1), "one");

@@ -33,6 +33,11 @@ namespace {
 constexpr std::uint64_t kSpareRecords = 1024;
 // Otherwise one store would go round the whole line of a cache whose entries have all been used.
 constexpr int kMostSparedInARow = 1024;
+// A store that has made its own room judges this many more records, while there is an excess.
+constexpr int kMostJudgedForExcess = 32;
+// A store sweeps this many records of erased entries, and more until their tickets alone took as
+// much room as it needs.
+constexpr std::uint64_t kDeadRecordsPerStore = 4096;
 // So that a store of a large value does not wait long for the recount. Later stores make up for it.
 constexpr int kMostRecountStepsPerStore = 16;
 // Below this mean size, an entry comes sooner than a server's answer about it.
@@ -292,6 +297,7 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
   runtime::check_sizes(key, headroom.value_bytes());
   // That needs a barrier, which may be what is applying an accepted store.
   if (!store.accepted && runtime::Caller::current().write_pins() == 0) start_relisting();
+  std::uint64_t excess = 0;
   for (bool tidied = false, has_dropped = false, must_fetch = false;;) {
     require_fit(key, headroom.value_bytes());
     HeldEntry entry = must_fetch ? HeldEntry(space_.write(key)) : headers_.hold(key);
@@ -312,10 +318,10 @@ void SecondChance::store(std::string_view key, runtime::Headroom& headroom, cons
     }
     if (!store.proceed()) return;
     // A put of the same size needs no room, even in a cache that is over its capacity.
-    if (charge != old_charge && !claim(growth)) {
+    if (charge != old_charge && !claim(growth, excess)) {
       entry.reset();
       if (!std::exchange(has_dropped, true)) secure_room(headroom);
-      drop_until_room_for(growth);
+      excess = drop_until_room_for(growth);
       continue;
     }
     runtime::CallCleanup unclaim([&] { used_bytes_ -= growth; });
@@ -351,15 +357,21 @@ void SecondChance::tidy() {
     relist_some(Caller::kStore);
 }
 
-bool SecondChance::has_room(std::uint64_t used, std::uint64_t bytes) const {
-  return used + recount_.uncounted_bytes() + bytes <= capacity_bytes_ ||
+std::uint64_t SecondChance::excess_bytes() const {
+  const std::uint64_t bytes = used_bytes_ + recount_.uncounted_bytes();
+  return bytes - std::min(bytes, capacity_bytes_.load());
+}
+
+bool SecondChance::has_room(std::uint64_t used, std::uint64_t bytes, std::uint64_t excess) const {
+  const std::uint64_t wanted = used + recount_.uncounted_bytes() + bytes;
+  return wanted - std::min(wanted, excess) <= capacity_bytes_ ||
          (written_off_bytes_ != 0 && used + bytes <= capacity_bytes_ + written_off_bytes_);
 }
 
-bool SecondChance::claim(std::uint64_t bytes) {
+bool SecondChance::claim(std::uint64_t bytes, std::uint64_t excess) {
   std::uint64_t used = used_bytes_;
   do {
-    if (!has_room(used, bytes)) return false;
+    if (!has_room(used, bytes, excess)) return false;
   } while (bytes != 0 && !used_bytes_.compare_exchange_weak(used, used + bytes));
   return true;
 }
@@ -376,17 +388,27 @@ void SecondChance::secure_room(runtime::Headroom& headroom) const {
   if (!unwrap(space_).try_gather(trial, 0, /*needs_entry=*/true)) trial.wait();
 }
 
-void SecondChance::drop_until_room_for(std::uint64_t bytes) {
+std::uint64_t SecondChance::drop_until_room_for(std::uint64_t bytes) {
   record_uses();
-  for (int spared = 0; !has_room(used_bytes_, bytes) && bytes <= capacity_bytes_;) {
-    const Swept swept = sweep(spared < kMostSparedInARow ? Sweep::kUnused : Sweep::kAny);
+  const std::uint64_t excess = excess_bytes();
+  std::uint64_t dead = 0;
+  for (int spared = 0, beyond_need = 0;
+       !has_room(used_bytes_, bytes, 0) && bytes <= capacity_bytes_;) {
+    if (excess != 0 && has_room(used_bytes_, bytes, excess) && ++beyond_need > kMostJudgedForExcess)
+      return excess;
+    if (dead >= kDeadRecordsPerStore + (bytes / sizeof(std::uint64_t))) return excess + bytes;
+    // The excess must shrink even if every entry is in use.
+    const bool spares = spared < (beyond_need == 0 ? kMostSparedInARow : kMostJudgedForExcess - 1);
+    const Swept swept = sweep(spares ? Sweep::kUnused : Sweep::kAny);
     spared = swept == Swept::kKept ? spared + 1 : 0;
+    if (swept == Swept::kDeadRecord) ++dead;
     if (swept != Swept::kNoRecord || recount_some(Caller::kStore) || relist_some(Caller::kStore))
       continue;
     // The bytes are those of lost entries, or else other callers hold them or their records.
     if (has_met_loss() && log_.size() == 0) written_off_bytes_ = used_bytes_.load();
     yield();
   }
+  return 0;
 }
 
 // False if `headroom` has to wait.
@@ -536,7 +558,7 @@ SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
     const runtime::OnAbandon on_exit(put_back);
     pause_point("cache.sweeping");
     try {
-      if (!lives_on(*record, what)) return Swept::kGone;
+      if (const Swept fate = judge(*record, what); fate != Swept::kKept) return fate;
     } catch (const DataLost&) {
       has_lost_victims_ = true;
       return Swept::kGone;
@@ -551,7 +573,7 @@ SecondChance::Swept SecondChance::sweep(Sweep what, std::uint64_t end_serial) {
   return Swept::kKept;
 }
 
-bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
+SecondChance::Swept SecondChance::judge(const EvictionLog::Record& record, Sweep what) {
   HeldEntry entry;
   try {
     entry = headers_.hold(record.key, Access::kOnce);
@@ -562,29 +584,29 @@ bool SecondChance::lives_on(const EvictionLog::Record& record, Sweep what) {
       entry = HeldEntry(space_.write(record.key, Access::kOnce));
     }
   } catch (const runtime::OversizeObject&) {
-    if (what == Sweep::kNothingElse && !is_cleared(record.ticket)) return true;
-    if (erase_if_oversize(record.key)) return false;
+    if (what == Sweep::kNothingElse && !is_cleared(record.ticket)) return Swept::kKept;
+    if (erase_if_oversize(record.key)) return Swept::kGone;
     entry = HeldEntry(space_.write(record.key, Access::kOnce));
   }
-  if (!entry.exists()) return false;
+  if (!entry.exists()) return Swept::kDeadRecord;
   const EntryHeader header = entry.header();
-  if (header.ticket != record.ticket) return false;
+  if (header.ticket != record.ticket) return Swept::kDeadRecord;
   if (is_cleared(header.ticket)) {
     drop_cleared(record.key, entry);
-    return false;
+    return Swept::kGone;
   }
   // It counts as lost though it is still resident, since nothing that happens to it can be read
   // back.
   if (runtime::is_in_lost_shard(unwrap(space_), record.key)) {
     has_lost_victims_ = true;
-    return false;
+    return Swept::kGone;
   }
   if (what == Sweep::kAny || (what == Sweep::kUnused && header.used == 0) || header.expired()) {
     drop(record.key, entry);
-    return false;
+    return Swept::kGone;
   }
   if (what == Sweep::kUnused) EntryHeader::in(entry.pin()).used = 0;
-  return true;
+  return Swept::kKept;
 }
 
 void SecondChance::make_room_in_log_unless_full() {

@@ -2,8 +2,12 @@
 //
 // Every counted entry has exactly one record with its ticket, in the log or in the hands of one
 // sweeper. The totals change under the entry's write pin, and bytes are claimed before they are
-// stored, so the capacity is never passed. Entries stand alone, so after a crash they need only be
-// counted again, which stores do as they go (cache_recount.hpp).
+// stored. Entries stand alone, so after a crash they need only be counted again, which stores do as
+// they go (cache_recount.hpp).
+//
+// A store's work follows its own size. So one that finds the cache over its capacity makes room for
+// itself, and drops only a little of the excess. One that meets a long run of dead records stops
+// there, and only then passes the capacity. See journal/no-cliffs.md.
 //
 // An entry that is lost cannot be dropped, so it leaves the line and stays in the totals. If the
 // log loses records, stores list the entries again in the same way, and some then have two records.
@@ -92,7 +96,7 @@ class SecondChance {
  private:
   /// What a sweep drops, besides entries that have expired or been cleared.
   enum class Sweep : std::uint8_t { kNothingElse, kUnused, kAny };
-  enum class Swept : std::uint8_t { kNoRecord, kKept, kGone };
+  enum class Swept : std::uint8_t { kNoRecord, kKept, kGone, kDeadRecord };
   enum class Caller : std::uint8_t { kStore, kOther };
 
   void restore(Checkpoint::State state, std::string_view bytes);
@@ -113,10 +117,13 @@ class SecondChance {
   bool is_counted(std::string_view key, const HeldEntry& entry) const;
   bool has_many_dead_records() const;
   void tidy();
-  bool has_room(std::uint64_t used, std::uint64_t bytes) const;
-  bool claim(std::uint64_t bytes);
+  std::uint64_t excess_bytes() const;
+  /// These two allow the cache to be over its capacity by `excess`.
+  bool has_room(std::uint64_t used, std::uint64_t bytes, std::uint64_t excess) const;
+  bool claim(std::uint64_t bytes, std::uint64_t excess);
   void secure_room(runtime::Headroom& headroom) const;
-  void drop_until_room_for(std::uint64_t bytes);
+  /// Returns the excess that the store may leave.
+  std::uint64_t drop_until_room_for(std::uint64_t bytes);
   bool try_fill(std::string_view key, HeldEntry& entry, runtime::Headroom& headroom,
                 const Store& store);
   void drop(std::string_view key, HeldEntry& entry);
@@ -127,7 +134,7 @@ class SecondChance {
 
   void sweep_whole_line();
   Swept sweep(Sweep what, std::uint64_t end_serial = UINT64_MAX);
-  bool lives_on(const EvictionLog::Record& record, Sweep what);
+  Swept judge(const EvictionLog::Record& record, Sweep what);
   void make_room_in_log_unless_full();
 
   const ObjectSpace space_;
