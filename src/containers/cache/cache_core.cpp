@@ -57,6 +57,7 @@ class OpenCache final : public CacheCore,
     pending_.abandon();
   }
   void before_flush() override {
+    unwrap(space()).let_attachment_rest();
     pending_.settle_all();
     entries_.before_flush();
   }

@@ -68,6 +68,7 @@ bool PendingPuts::try_add(std::string_view key, std::string_view value, std::int
   // From here a call on the key waits for the lock, and only after this can the put be applied.
   added();
   ++added_;
+  space_.wake_attachment();
   space_.heap().note_plain_write();
   lock.unlock();
   if (added_ - looked_up_ >= std::min(kLookupBatch, kMostBytes / 4 / bytes)) {

@@ -247,6 +247,7 @@ void SecondChance::note_use(std::string_view key, std::uint64_t ticket) {
   if (std::optional<WritePin> entry = space_.write_if_local(key))
     return mark_used(*entry, key, ticket);
   unrecorded_uses_.add(ticket, key);
+  unwrap(space_).wake_attachment();
 }
 
 void SecondChance::record_uses() {

@@ -72,6 +72,7 @@ void Checkpoint::mark() {
                                  : put_without_credit(kMarkKey, 0);
   unwrap(space_).save_first(mark);
   marked_ = true;
+  unwrap(space_).wake_attachment();
 }
 
 // A summary of zeros holds the place of the first, and is not to be trusted.
@@ -107,7 +108,11 @@ void Checkpoint::drop_with(FunctionRef<void()> drop) {
 
 void Checkpoint::save(FunctionRef<std::string()> summarise) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || !recovered_ || !marked_) return;
+  if (lock && recovered_ && marked_) unmark(summarise);
+  if (marked_) unwrap(space_).wake_attachment();
+}
+
+void Checkpoint::unmark(FunctionRef<std::string()> summarise) {
   if (has_given_up_ || is_lost(kSummaryKey) || is_lost(kMarkKey)) return;
   marked_ = false;
   if (changes_ != 0 || has_given_up_) {

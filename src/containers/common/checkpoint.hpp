@@ -61,6 +61,7 @@ class Checkpoint {
     if (!recovered_.load(std::memory_order_acquire)) recover_once(restore);
   }
   /// For `before_flush`. No change runs during `summarise`, which may write objects of its own.
+  /// The container's attachment is kept awake for as long as there is a mark.
   void save(FunctionRef<std::string()> summarise);
   /// `drop` erases the whole container, and so the mark too. No change to what it leaves may begin
   /// before this returns.
@@ -71,6 +72,7 @@ class Checkpoint {
  private:
   void recover_once(Restore restore);
   void mark();
+  void unmark(FunctionRef<std::string()> summarise);
   bool is_lost(std::string_view key) const;
   WritePin put_without_credit(std::string_view key, std::size_t zero_bytes) const;
 

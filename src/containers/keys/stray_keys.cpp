@@ -52,7 +52,7 @@ StrayKeys respell_all(const ObjectSpace& space, detail::Respell respell, bool ma
 class Respelling final : public detail::SharedState {
  public:
   using SharedState::SharedState;
-  void before_flush() override {}
+  void before_flush() override { unwrap(space()).let_attachment_rest(); }
 
   /// Returns how many entries no lookup finds.
   std::uint64_t finish(const ObjectSpace& space, detail::Respell respell) {

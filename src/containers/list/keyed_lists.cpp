@@ -121,6 +121,7 @@ class OpenLists final : public KeyedLists, public SharedState {
     });
   }
   void before_flush() override {
+    unwrap(space()).let_attachment_rest();
     checkpoint_.save([] { return std::string(1, '\1'); });
   }
 

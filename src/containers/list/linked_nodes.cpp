@@ -169,6 +169,7 @@ class Ring final : public LinkedNodes, public SharedState {
     });
   }
   void before_flush() override {
+    unwrap(space()).let_attachment_rest();
     checkpoint_.save([&] { return std::string(bytes_of(summary_)); });
   }
 

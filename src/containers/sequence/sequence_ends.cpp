@@ -77,8 +77,12 @@ void ChunkedSequence::refuse_calls() noexcept {
 
 // The slow parts run without the lock, so pushes and pops go on. Those that come after the snapshot
 // need not show in this flush's header.
+//
+// Once it has ended with nothing left, all new work begins in `lock_for_undo` or
+// `leave_undo_pending`, since the snapshot has closed the fast ways to push and pop.
 void ChunkedSequence::before_flush() {
   if (!opened_.load(std::memory_order_acquire)) return;
+  unwrap(space()).let_attachment_rest();
   if (undo_pending_) secure_undo();
   if (const std::uint64_t first_staged = stored_end(); first_staged < end()) {
     // An update is awaited here, and not behind a push that awaits it, so that callers see why.
@@ -98,6 +102,11 @@ void ChunkedSequence::before_flush() {
   ledger_->save_new(snapshot, saved);
   lock = lock_for_flush();
   publish_snapshot();
+  const ItemRange positions{begin(), end()};
+  if (undo_pending_ || kept_end_ != 0 || stored_end() != end() || has_noted_removal_ ||
+      ledger_->published() != positions || ledger_->dead_chunks(positions) != 0) {
+    unwrap(space()).wake_attachment();
+  }
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_for_flush() {
@@ -153,7 +162,9 @@ std::unique_lock<Mutex> ChunkedSequence::lock_for_undo() {
   require_open();
   FARHEAP_CHECK(runtime::Caller::current().has_open_change());
   containers::wait_with_deadline(space(), [this] { return !flush_waits_; });
-  return containers::lock_with_deadline(space(), mutex_);
+  std::unique_lock lock = containers::lock_with_deadline(space(), mutex_);
+  unwrap(space()).wake_attachment();
+  return lock;
 }
 
 std::unique_lock<Mutex> ChunkedSequence::lock_after_rearranging() {

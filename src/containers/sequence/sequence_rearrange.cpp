@@ -237,6 +237,7 @@ void ChunkedSequence::secure_undo() {
 
 void ChunkedSequence::leave_undo_pending() {
   undo_pending_ = true;
+  unwrap(space()).wake_attachment();
   if (!undo_->is_armed()) return;
   elements_scrambled_ = true;
   for (std::atomic<std::uint64_t>& version : versions_) ++version;

@@ -93,6 +93,7 @@ class OpenTree final : public detail::Tree, public detail::SharedState {
     });
   }
   void before_flush() override {
+    unwrap(space()).let_attachment_rest();
     checkpoint_.save([&] { return std::string(bytes_of(TreeSummary{size_.get()})); });
   }
 

@@ -63,11 +63,13 @@ void FrameState::note_drop(Dropped before, Dropped after) {
   const std::scoped_lock lock(mutex_);
   drops_.push_back(
       {std::exchange(keeper_, {}), before.groups, std::move(before), std::move(after)});
+  unwrap(space()).wake_attachment();
 }
 
 // These erasures stay in local memory until the barrier that is waiting for this call has ended.
 void FrameState::before_flush() {
   constexpr std::uint64_t kMostGroupsPerFlush = 1024;
+  unwrap(space()).let_attachment_rest();
   free_unkept_rows(kMostGroupsPerFlush);
 }
 
@@ -84,6 +86,7 @@ bool FrameState::free_unkept_rows(std::uint64_t most_groups) {
     drops_.push_front(std::move(drop));
     break;
   }
+  if (!drops_.empty()) unwrap(space()).wake_attachment();
   return drops_.empty();
 }
 

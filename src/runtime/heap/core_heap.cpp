@@ -402,25 +402,28 @@ void CoreHeap::wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& g
 
 void CoreHeap::flush_attachments() {
   if (is_published()) return;
-  for (const auto& space : spaces_.all()) {
-    const auto attachment = space->is_flushed() ? space->attachment() : nullptr;
+  spaces_.for_each_active([this](CoreSpace& space) {
     try {
-      if (attachment) attachment->before_flush();
+      if (const auto attachment = space.attachment()) attachment->before_flush();
     } catch (const DataLost&) {
+      space.wake_attachment();
       note_lost_write();
+    } catch (...) {
+      space.wake_attachment();
+      throw;
     }
-  }
+  });
 }
 
 void CoreHeap::around_saving(FunctionRef<void()> save) {
   const absl::Cleanup settle_after = [this, deposits = credit_.take_deposits()] {
     credit_.settle(deposits);
   };
-  for (const auto& space : spaces_.all()) space->note_barrier_began();
+  spaces_.for_each_active([](CoreSpace& space) { space.note_barrier_began(); });
   written_shards_.begin_barrier();
   save();
   if (written_shards_.end_barrier(lost_shards_)) note_lost_write();
-  for (const auto& space : spaces_.all()) space->note_barrier_ended();
+  spaces_.for_each_active([](CoreSpace& space) { space.note_barrier_ended(); });
 }
 
 void CoreHeap::note_plain_free(std::uint64_t number, PlainFree kind) {
@@ -438,9 +441,8 @@ void CoreHeap::refuse_free() {
 }
 
 bool CoreHeap::has_held_frees() const {
-  return std::ranges::any_of(spaces_.all(), [](const auto& space) {
-    return space->id() == kObjectsContainer && space->has_held_erasures();
-  });
+  const std::shared_ptr<CoreSpace> objects = spaces_.find(kObjectsContainer);
+  return objects && objects->has_held_erasures();
 }
 
 bool CoreHeap::has_frees_behind_other_heaps() const {
@@ -453,17 +455,14 @@ std::function<Unlinks()> CoreHeap::save_unlinks_elsewhere() {
 
 // In this order, since an object gets its ticket before it looks clean.
 bool CoreHeap::has_unsaved_objects() {
-  return std::ranges::any_of(spaces_.all(), [this](const auto& space) {
-    return space->id() == kObjectsContainer &&
-           (space->dirty_bytes() != 0 || !outbox_.is_saved(static_cast<Ticket>(space->version())));
-  });
+  const std::shared_ptr<CoreSpace> objects = spaces_.find(kObjectsContainer);
+  return objects && (objects->dirty_bytes() != 0 ||
+                     !outbox_.is_saved(static_cast<Ticket>(objects->version())));
 }
 
 std::uint64_t CoreHeap::flushable_bytes() {
   std::uint64_t bytes = 0;
-  for (const auto& space : spaces_.all()) {
-    if (space->is_flushed()) bytes += space->dirty_bytes();
-  }
+  spaces_.for_each_active([&](const CoreSpace& space) { bytes += space.dirty_bytes(); });
   return bytes;
 }
 

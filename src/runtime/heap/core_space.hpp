@@ -14,6 +14,7 @@
 #include "farheap/stats.hpp"
 #include "farheap/task.hpp"
 #include "runtime/engine.hpp"
+#include "runtime/heap/active_spaces.hpp"
 #include "runtime/heap/change_gate.hpp"
 #include "runtime/heap/counters.hpp"
 #include "runtime/heap/hash_roster.hpp"
@@ -120,6 +121,11 @@ class CoreSpace final : public Space, public SavedContainer {
       FunctionRef<std::shared_ptr<SpaceAttachment>()> make) override;
   std::shared_ptr<SpaceAttachment> attachment() override;
   void detach() override;
+  void let_attachment_rest() override { is_attachment_awake_ = false; }
+  void wake_attachment() override {
+    if (!is_attachment_awake_) is_attachment_awake_ = true;
+    if (!is_active_) activate();
+  }
   std::shared_ptr<Space> temporary_handle() override {
     if (!temporary_) return nullptr;
     const std::lock_guard lock(attachment_lock_);
@@ -170,9 +176,12 @@ class CoreSpace final : public Space, public SavedContainer {
   bool is_kept_by_caller(std::string_view key, bool for_write);
   void evict(std::string_view key);
   void mark_unsaved() override {
-    if (writes_.load() != Writes::kUnsaved) writes_.store(Writes::kUnsaved);
+    if (writes_.load() == Writes::kUnsaved) return;
+    writes_.store(Writes::kUnsaved);
+    if (!is_active_) activate();
   }
-  /// Around a barrier of the whole heap, which leaves `save_all` nothing to do.
+  /// Around a barrier of the whole heap, which leaves `save_all` nothing to do. If it leaves the
+  /// next barrier nothing either, the container is no longer active.
   void note_barrier_began();
   void note_barrier_ended();
   std::uint64_t count();
@@ -342,6 +351,7 @@ class CoreSpace final : public Space, public SavedContainer {
   std::uint64_t count_in_pool();
   void count_copies(std::span<const Outbox::Copy> copies);
   void count_dirty(const PinTable& pins, std::int64_t bytes);
+  void activate();
 
   // In headroom.cpp.
   /// It is write-locked, and not yet in the index.
@@ -365,6 +375,8 @@ class CoreSpace final : public Space, public SavedContainer {
 
   enum class Writes : std::uint8_t { kSaved, kUnsaved, kInBarrier, kSaving };
   std::atomic<Writes> writes_{Writes::kSaved};
+  std::atomic<bool> is_attachment_awake_{false};
+  ActiveSpaces::Flag is_active_{false};
 
   ObjectWatch watch_;
   CoreHeap& heap_;

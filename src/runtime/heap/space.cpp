@@ -200,7 +200,7 @@ void CoreSpace::save_all() {
 
 void CoreSpace::note_barrier_began() {
   Writes unsaved = Writes::kUnsaved;
-  if (is_flushed()) writes_.compare_exchange_strong(unsaved, Writes::kInBarrier);
+  writes_.compare_exchange_strong(unsaved, Writes::kInBarrier);
 }
 
 // An erasure that is still held came too late for that barrier.
@@ -209,6 +209,15 @@ void CoreSpace::note_barrier_ended() {
   if (writes_ == covered && !has_held_erasures()) {
     writes_.compare_exchange_strong(covered, Writes::kSaved);
   }
+  heap_.spaces().active().remove_if(id_, is_active_, [this] {
+    const std::lock_guard lock(attachment_lock_);
+    return writes_ == Writes::kSaved && (!is_attachment_awake_ || attachment_ == nullptr);
+  });
+}
+
+// The child of a fork saves nothing, and its parent's threads may have left the lock held.
+void CoreSpace::activate() {
+  if (is_flushed() && !heap_.is_inherited()) heap_.spaces().active().add(id_, is_active_);
 }
 
 // Releases are read first, so none is seen without its hold.
@@ -302,9 +311,13 @@ std::shared_ptr<SpaceAttachment> CoreSpace::attachment(
   const auto making = heap_.lock_in_line(making_attachment_mutex_);
   if (auto existing = attachment()) return existing;
   auto made = make();
-  const std::lock_guard lock(attachment_lock_);
-  if (!is_open()) made->refuse_calls();
-  return attachment_ = made;
+  {
+    const std::lock_guard lock(attachment_lock_);
+    if (!is_open()) made->refuse_calls();
+    attachment_ = made;
+  }
+  wake_attachment();
+  return made;
 }
 
 std::shared_ptr<SpaceAttachment> CoreSpace::attachment() {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/fork.hpp"
+#include "base/pause_point.hpp"
 #include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
 
@@ -34,6 +35,7 @@ CoreSpace& SpaceTable::hold(protocol::ContainerId id, std::string_view name, boo
     row =
         rows_.emplace(id, Row{std::make_shared<CoreSpace>(heap_, id, std::string(name), temporary)})
             .first;
+    if (id > highest_id_) highest_id_ = id;
     if (temporary || is_bookkeeping(id))
       row->second.space->source().tell_own_writes_by(is_any_write);
     heap_.engine().store().arena.charge(kBytesPerSpace);
@@ -70,6 +72,7 @@ void SpaceTable::retire_idle() {
       heap_.engine().store().remove_space(row.space->index());
       heap_.engine().store().arena.charge(-kBytesPerSpace);
       heap_.barrier().keep_through_round(std::move(row.space));
+      active_.remove(found->first);
       rows_.erase(found);
     }
   }
@@ -86,6 +89,21 @@ SpaceTable::Spaces SpaceTable::all(ContainerStats* forgotten) const {
   }
   std::ranges::sort(spaces, {}, [](const auto& space) { return space->id(); });
   return spaces;
+}
+
+std::shared_ptr<CoreSpace> SpaceTable::find(protocol::ContainerId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto row = rows_.find(id);
+  return row == rows_.end() ? nullptr : row->second.space;
+}
+
+// It ends even while the program keeps making containers.
+void SpaceTable::for_each_active(FunctionRef<void(CoreSpace&)> visit) const {
+  const protocol::ContainerId last = highest_id_;
+  for (auto id = active_.first_after({}); id && *id <= last; id = active_.first_after(id)) {
+    pause_point("spaces.visiting");
+    if (const std::shared_ptr<CoreSpace> space = find(*id)) visit(*space);
+  }
 }
 
 void SpaceTable::refuse_calls() {

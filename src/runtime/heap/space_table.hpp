@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/heap/active_spaces.hpp"
 #include "runtime/heap/core_space.hpp"
 
 namespace farheap::runtime {
@@ -27,6 +28,11 @@ class SpaceTable {
   CoreSpace& hold(protocol::ContainerId id, std::string_view name, bool temporary);
   /// `forgotten` gets the totals of those that are no longer known.
   Spaces all(ContainerStats* forgotten = nullptr) const;
+  /// Null if it is not known.
+  std::shared_ptr<CoreSpace> find(protocol::ContainerId id) const;
+  ActiveSpaces& active() { return active_; }
+  /// In the order of their IDs. It meets one that becomes active meanwhile, unless it is past that.
+  void for_each_active(FunctionRef<void(CoreSpace&)> visit) const;
   /// Looks at a few containers that have no handle, and forgets those that are idle.
   void retire_idle();
 
@@ -51,6 +57,8 @@ class SpaceTable {
   mutable std::mutex mutex_;
   /// The child of a fork goes through these, so they change only under a `NoFork`.
   absl::flat_hash_map<protocol::ContainerId, Row> rows_;
+  std::atomic<protocol::ContainerId> highest_id_{0};
+  ActiveSpaces active_;
   /// Those that had no handle when they were listed, oldest first.
   std::deque<protocol::ContainerId> unused_;
   std::atomic<bool> has_many_unused_{false};

@@ -223,6 +223,11 @@ class Space {
       FunctionRef<std::shared_ptr<SpaceAttachment>()> make) = 0;
   virtual std::shared_ptr<SpaceAttachment> attachment() = 0;
   virtual void detach() = 0;
+  /// An attachment that calls the first, as its `before_flush` begins, lets later barriers pass it
+  /// by until the second is called. Call that once `before_flush` would see the new work, and
+  /// before any call can return that relies on it. Neither waits.
+  virtual void let_attachment_rest() = 0;
+  virtual void wake_attachment() = 0;
   /// One more of a temporary's handles. Null if the last has gone, and for any other container.
   virtual std::shared_ptr<Space> temporary_handle() = 0;
   /// For a temporary that is empty, and begins a new life.
