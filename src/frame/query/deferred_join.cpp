@@ -9,6 +9,7 @@
 
 #include "base/pause_point.hpp"
 #include "frame/query/binder.hpp"
+#include "frame/query/memory_line.hpp"
 #include "frame/query/skipping.hpp"
 #include "runtime/catalog/whole_reads.hpp"
 #include "runtime/interface/space.hpp"
@@ -253,6 +254,8 @@ void DeferredJoin::run(Sides sides, JoinSpec spec, const ObjectSpace& into,
   allot_resources(left, sides.left.options);
   right.resources.stop = reader.stop;
   skip_ruled_out_parts(right);
+  PlaceInLine place(left, sides.left.options, &right);
+  if (must_spill(left, right) && place.should_wait()) place.wait();
   fill_result(left, into, spec.schema, [&](Appender& out) { run_join(left, right, spec, out); });
 }
 

@@ -157,7 +157,7 @@ DataFrame FrameView::distinct() const {
 }
 
 DataFrame FrameView::sort(const std::vector<SortKey>& keys) const {
-  return {view_->options, frame::sort(view_->start(), keys)};
+  return {view_->options, frame::sort(view_->start(), keys, UINT64_MAX, &view_->options)};
 }
 
 DataFrame FrameView::top_k(std::uint64_t k, const std::vector<SortKey>& keys) const {

@@ -9,8 +9,10 @@
 
 #include "agents/logical_types.hpp"
 #include "agents/reducer.hpp"
+#include "base/pause_point.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
+#include "frame/query/memory_line.hpp"
 #include "frame/query/operators.hpp"
 #include "frame/query/partitions.hpp"
 #include "frame/query/ranked_aggregates.hpp"
@@ -25,6 +27,9 @@ using Kind = Aggregate::Kind;
 
 /// Only a single enormous group could still be too large by then.
 constexpr unsigned kMaxLevel = 12;
+
+/// Ends a group-by that will wait for more memory, and begin again.
+struct WouldSpill {};
 
 class Grouping {
  public:
@@ -67,12 +72,14 @@ class Grouping {
     return result;
   }
 
-  void run(const Job& job, unsigned level, Appender& out) const {
+  void run(const Job& job, unsigned level, Appender& out, const PlaceInLine& place) const {
     const Resources& resources = job.resources;
     Mutex making;
     std::optional<Partitions> partitions;
     const auto spill = [&](const Columns& state) {
       if (const std::scoped_lock lock(making); !partitions) {
+        if (level == 0 && place.should_wait()) throw WouldSpill();
+        pause_point("group_by.spills");
         const std::uint64_t bound =
             job.source.is_map() ? Job::kUnknownBytes
                                 : job.source.extent.rows *
@@ -100,7 +107,7 @@ class Grouping {
       return nullptr;
     };
     for_each_partition(parts.size(), resources.threads, fits, finish, [&](std::size_t i) {
-      run(parts[i], level + 1, out);
+      run(parts[i], level + 1, out, place);
       discard(parts[i]);
     });
   }
@@ -195,9 +202,14 @@ ObjectSpace group_by(const View& view, const std::vector<std::string>& keys,
   std::optional<Grouping> grouping;
   Job job = view.open_unordered([&](Job& rows) { grouping.emplace(rows, keys, aggregates); });
   allot_resources(job, view.options);
-  make_room_for_rows(job);
-  return make_result(job, grouping.value().schema(),
-                     [&](Appender& out) { grouping.value().run(job, 0, out); });
+  for (PlaceInLine place(job, view.options);; place.wait()) {
+    make_room_for_rows(job);
+    try {
+      return make_result(job, grouping.value().schema(),
+                         [&](Appender& out) { grouping.value().run(job, 0, out, place); });
+    } catch (const WouldSpill&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
 }
 
 }  // namespace farheap::frame

@@ -238,6 +238,11 @@ JoinSpec specify_join(const Schema& left, const Schema& right, const std::vector
   return {std::move(shape), std::move(schema), kind};
 }
 
+bool must_spill(const Job& left, const Job& right) {
+  const std::size_t limit_bytes = left.resources.memory_bytes / kMemoryShare;
+  return !may_fit(left, limit_bytes) && !may_fit(right, limit_bytes);
+}
+
 void run_join(Job left, Job right, const JoinSpec& spec, Appender& out) {
   make_room_for_joined_rows(left, right);
   // A map's size is not known.

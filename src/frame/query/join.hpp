@@ -21,5 +21,7 @@ JoinSpec specify_join(const Schema& left, const Schema& right, const std::vector
                       JoinKind kind);
 /// Both jobs take the left one's resources.
 void run_join(Job left, Job right, const JoinSpec& spec, Appender& out);
+/// Whether it is certain that neither side fits the memory of the left's resources.
+bool must_spill(const Job& left, const Job& right);
 
 }  // namespace farheap::frame

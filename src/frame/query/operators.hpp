@@ -29,7 +29,9 @@ ObjectSpace collect(const Job& job);
 ObjectSpace group_by(const View& view, const std::vector<std::string>& keys,
                      const std::vector<NamedAggregate>& aggregates);
 /// Gives only the first `limit` rows.
-ObjectSpace sort(Job job, const std::vector<SortKey>& keys, std::uint64_t limit = UINT64_MAX);
+/// Given the `options` that the job began with, it may wait for memory.
+ObjectSpace sort(Job job, const std::vector<SortKey>& keys, std::uint64_t limit = UINT64_MAX,
+                 const QueryOptions* options = nullptr);
 ObjectSpace top_k(Job job, std::uint64_t k, const std::vector<SortKey>& keys);
 
 }  // namespace farheap::frame

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <optional>
 
 #include "agents/evaluator.hpp"
 #include "agents/row_group.hpp"
@@ -11,6 +12,7 @@
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
 #include "frame/query/bulk_rows.hpp"
+#include "frame/query/memory_line.hpp"
 #include "frame/query/operators.hpp"
 #include "frame/query/partitions.hpp"
 #include "frame/query/row_scan.hpp"
@@ -212,7 +214,9 @@ std::vector<agents::OrderKey> number_rows(Job& job, const std::vector<SortKey>& 
   return order;
 }
 
-ObjectSpace sort(Job job, const std::vector<SortKey>& keys, std::uint64_t limit) {
+ObjectSpace sort(Job job, const std::vector<SortKey>& keys, std::uint64_t limit,
+                 const QueryOptions* options) {
+  constexpr std::uint64_t kCopiesOfRows = 3;
   for (const SortKey& key : keys) agents::find_field(job.schema, key.column);
   // Stored rows have a known size, and can be sampled.
   const Schema schema = job.schema;
@@ -220,8 +224,14 @@ ObjectSpace sort(Job job, const std::vector<SortKey>& keys, std::uint64_t limit)
       job.source.layout.shape != agents::Shape::kRowGroups) {
     job = plain_job(snapshot_table(collect(job)), job.resources);
   }
+  std::optional<PlaceInLine> place;
+  if (options != nullptr) place.emplace(job, *options);
+  if (place && job.most_bytes() * kCopiesOfRows > job.resources.memory_bytes &&
+      place->should_wait()) {
+    place->wait();
+  }
   make_room_for_rows(job);
-  job.resources.memory->expect(job.most_bytes() * 3);
+  job.resources.memory->expect(job.most_bytes() * kCopiesOfRows);
   const std::vector<agents::OrderKey> order = number_rows(job, keys);
   return make_result(job, schema,
                      [&](Appender& out) { Sorter(order, out).run({job}, 0, 0, limit); });
