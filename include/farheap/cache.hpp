@@ -44,7 +44,7 @@ class Cache {
   Cache() = default;
   FARHEAP_CONTAINER_HANDLE(Cache)  // Pass a reference, or share(), which shares the data.
   /// Get one from `Heap::root` or `Heap::temporary`. The newest handle sets the capacity for all,
-  /// and a lower one takes effect at the next store. `lifetime` is this handle's default.
+  /// and stores reach a lower one a little at a time. `lifetime` is this handle's default.
   Cache(ObjectSpace space, std::uint64_t capacity_bytes, TimeToLive lifetime = std::nullopt)
       : space_(std::move(space)),
         core_(detail::CacheCore::open(space_, capacity_bytes, detail::claims_lister<V>())),
