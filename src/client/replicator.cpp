@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/write_frame.hpp"
+#include "protocol/disk_id.hpp"
 #include "protocol/seen_note.hpp"
 
 namespace farheap::client {
@@ -15,6 +16,8 @@ using protocol::ServerId;
 using protocol::ShardIndex;
 
 constexpr std::size_t kWindowBytes = std::size_t{2} << 20;
+/// An answer then waits for up to two syncs, which take 40 ms on a busy disk.
+constexpr std::size_t kWindowBytesWithDisk = std::size_t{6} << 20;
 /// Each frame costs a send and an answer. This holds one server's usual share of a batch.
 constexpr std::size_t kFrameBytes = std::size_t{512} << 10;
 constexpr std::size_t kMaxSections = 512;
@@ -107,7 +110,8 @@ void Replicator::send_watermarks() {
 }
 
 bool Replicator::has_room(ServerId server) const {
-  return links_.ready(server) && links_.unanswered_bytes(server) < kWindowBytes;
+  const std::size_t window = protocol::has_disk(server) ? kWindowBytesWithDisk : kWindowBytes;
+  return links_.ready(server) && links_.unanswered_bytes(server) < window;
 }
 
 void Replicator::send_frames(bool with_bare_watermarks) {

@@ -159,6 +159,15 @@ TEST_F(SlowDisks, OneThatHasStalledIsReplacedAsSoonAsAPausedServer) {
   recover();
 }
 
+TEST_F(SlowDisks, SaveSeveralMegabytesInEachSync) {
+  start_with(2);
+  put(0);
+  slow_down_all(200ms);
+  for (Key key = 0; key < kKeys; ++key) last_write_ = owner->write({{key, 140'000, false}});
+  EXPECT_EQ(await(last_write_, 700ms), Outcome::kOk);
+  recover();
+}
+
 TEST_F(SlowDisks, HideNoPausedServer) {
   start_with(5);
   slow_down_all(300ms);
