@@ -45,7 +45,9 @@ void CheckpointFile::write_batch() {
   log_.disk().append(unfinished_name_, batch_->contents(),
                      std::bind_front(&CheckpointFile::on_written, shared_from_this(), batch_));
   const std::lock_guard hold(spare_lock_);
-  batch_ = spare_ ? std::exchange(spare_, nullptr) : std::make_shared<Batch>(log_.salt());
+  if (spares_.empty()) spares_.push_back(std::make_shared<Batch>(log_.salt()));
+  batch_ = std::move(spares_.back());
+  spares_.pop_back();
 }
 
 void CheckpointFile::on_written(const std::shared_ptr<Batch>& batch, std::error_code error) {
@@ -54,7 +56,7 @@ void CheckpointFile::on_written(const std::shared_ptr<Batch>& batch, std::error_
   if (batch->bytes() <= 2 * kCheckpointBatchBytes) {
     batch->clear();
     const std::lock_guard hold(spare_lock_);
-    if (!spare_) spare_ = batch;
+    spares_.push_back(batch);
   }
   log_.count_queued(-bytes);
 }

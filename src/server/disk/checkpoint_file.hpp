@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "server/disk/copy_log.hpp"
 
@@ -45,7 +46,8 @@ class CheckpointFile : public std::enable_shared_from_this<CheckpointFile> {
   std::uint64_t footprint_bytes_ = 0;
   std::atomic<bool> failed_{false};
   SpinLock spare_lock_;
-  std::shared_ptr<Batch> spare_;
+  /// No more than were once queued together. A new one would cost the worker 128 page faults.
+  std::vector<std::shared_ptr<Batch>> spares_;
 };
 
 }  // namespace farheap::server
