@@ -174,6 +174,9 @@ struct Server::Parts {
         for (const auto& worker : group.workers) worker->wake();
         group.control->release_synced();
       };
+      disk->keeps_reads_waiting = [this] {
+        return std::ranges::any_of(group.workers, &Worker::has_readers);
+      };
     }
     control->start();
     // With exactly one CPU for each worker, two must never share one. Otherwise the kernel knows

@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/crc32c.hpp"
@@ -49,6 +50,14 @@ class FileDiskTest : public testing::Test {
   std::unique_ptr<FileDisk> disk;
   std::unique_ptr<LoneReplica> server;
 };
+
+TEST_F(FileDiskTest, AsksAfterEachChangeWhetherToGiveWay) {
+  std::atomic<int> asked = 0;
+  disk = std::make_unique<FileDisk>(folder);
+  disk->keeps_reads_waiting = [&] { return ++asked > 0; };
+  initialise_disk(*disk, kLoneIdentity);
+  EXPECT_EQ(asked, 2) << "after an append and after a sync";
+}
 
 TEST_F(FileDiskTest, LoadsALogAndCheckpointsWithValuesOfAnySize) {
   start();

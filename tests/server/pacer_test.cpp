@@ -93,6 +93,19 @@ TEST_F(PacerTest, ARepairGetsWhatClientsLeave) {
   EXPECT_EQ(after_spending(60us, 30us), RepairTime::kNone);
 }
 
+TEST_F(PacerTest, OnlyReadsMakeAWorkerBusyWithReads) {
+  const auto after_spending = [&](Duration on_reads, Duration on_work) {
+    for (int turn = 0; turn < 500; ++turn) {
+      read_for(on_reads);
+      pacer.worked(now += on_work);
+      pacer.looked_for_reads(now += 100us - on_reads - on_work, false);
+    }
+    return pacer.is_busy_with_reads();
+  };
+  EXPECT_TRUE(after_spending(20us, 0us));
+  EXPECT_FALSE(after_spending(5us, 90us));
+}
+
 TEST_F(PacerTest, OnlyABusyWorkerPollsThroughALongerPause) {
   const auto polls_for = [&] {
     const Instant start = now;

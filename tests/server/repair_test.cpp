@@ -96,6 +96,28 @@ TEST_F(Repair, RacesWithWritesAndErasesAndServesNoReadUntilComplete) {
   complete_and_compare();
 }
 
+TEST_F(Repair, RestsAfterEachPageOnlyWhileManyReadsCome) {
+  const auto is_done_at_once = [&](protocol::ServerId id) {
+    set_members({{1}, filling(id, 1)});
+    publish();
+    for (int i = 0; i < 200; ++i) step(1us);
+    return fill_state(id) == FillState::kDone;
+  };
+  EXPECT_TRUE(is_done_at_once(4));
+  server(3).has_many_reads = true;
+  EXPECT_FALSE(is_done_at_once(3));
+  run_for(2s);
+  complete_and_compare();
+}
+
+TEST(RepairsRest, FollowsThePageAndNeverHoldsUpALargeServer) {
+  EXPECT_EQ(Filler::rest_for(protocol::kPageBytes, 0), 6ms);
+  EXPECT_EQ(Filler::rest_for(64 * kMiB, kGiB), 6ms);
+  EXPECT_LT(Filler::rest_for(100, kGiB), 3us);
+  EXPECT_LT(Filler::rest_for(protocol::kPageBytes, 12 * kGiB), 1ms);
+  EXPECT_LT(Filler::rest_for(protocol::kPageBytes, 5000 * kGiB), 3us);
+}
+
 TEST_F(Repair, RacesWithWritesAndErasesAndKeepsTombstonesForAnOustedCopy) {
   shard().ousted = {{2, 0, record.epoch + 1}};
   set_members({{1}, filling(3, 1)});

@@ -11,7 +11,6 @@ namespace farheap::server {
 using protocol::DataStatus;
 
 constexpr std::size_t kSmallPageBytes = 2000;
-constexpr Duration kStep = std::chrono::milliseconds(10);
 
 std::string encode_records(protocol::HeapId heap, const std::vector<Change>& changes) {
   std::string records;
@@ -229,8 +228,8 @@ void ReplicaTest::let_spill(TestServer& server) {
   server.work();
 }
 
-bool ReplicaTest::step() {
-  now_ += kStep;
+bool ReplicaTest::step(Duration time) {
+  now_ += time;
   for (const auto& [id, each] : servers_) {
     each->replica.tick(now_);
     each->work();

@@ -57,6 +57,7 @@ class TestServer final : public Outputs {
   void report_soon() override {}
   std::uint64_t received_bytes(ConnectionId /*connection*/) override { return trickled_bytes; }
   void serve_reads() override { ++read_turns; }
+  bool is_busy_with_reads() override { return has_many_reads; }
 
   ReplicaTest& pool;
   std::optional<MemoryFlash> flash;
@@ -68,6 +69,7 @@ class TestServer final : public Outputs {
   std::vector<protocol::ControlMessage> told;
   std::uint64_t trickled_bytes = 0;  // Of frames that have yet to arrive whole.
   bool paused = false;
+  bool has_many_reads = false;
   std::size_t read_turns = 0;
 
  private:
@@ -127,8 +129,8 @@ class ReplicaTest : public testing::Test {
   void set_members(std::vector<protocol::Member> members);
   protocol::Member filling(protocol::ServerId server, protocol::ServerId source) const;
 
-  /// Lets 10 ms pass, and delivers what servers have sent each other. Returns whether any did.
-  bool step();
+  /// Lets time pass, and delivers what servers have sent each other. Returns whether any did.
+  bool step(Duration time = std::chrono::milliseconds(10));
   void run_for(Duration time);
 
   protocol::HeapRecord record;

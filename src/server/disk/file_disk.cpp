@@ -193,6 +193,7 @@ void FileDisk::run(bool takes_urgent) {
     hold.unlock();
     change.done({change.make(open_file), std::generic_category()});
     change = {};
+    if (keeps_reads_waiting()) std::this_thread::yield();
     const std::int64_t before = std::exchange(slices, slices_of_this_thread());
     slices_ += slices - before;
     hold.lock();

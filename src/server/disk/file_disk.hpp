@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -39,6 +40,10 @@ class FileDisk final : public Disk {
 
   /// Counts the times that its threads have been given a core.
   std::int64_t slices() const { return slices_; }
+
+  /// Its threads may have taken a worker's core. While this holds, they offer it back after each
+  /// change, so that a read waits for one at most. Set it while no change is under way.
+  std::function<bool()> keeps_reads_waiting = [] { return false; };
 
  private:
   struct OpenFile {

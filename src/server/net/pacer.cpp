@@ -24,6 +24,7 @@ constexpr Duration kBusyMemory = 8ms;
 // Receiving a repair's pages counts as clients' work, and takes up to a quarter of the core.
 constexpr double kLightShare = 0.4;
 constexpr double kHeavyShare = 0.8;
+constexpr double kBusyReadShare = 0.1;
 constexpr Duration kCheckEvery = 20ms;
 // The server's own other threads and the kernel's take the core a few times in each check.
 constexpr std::int64_t kUsualPreemptions = 10;
@@ -65,6 +66,7 @@ void Pacer::add_read_credit(Duration amount) {
 
 void Pacer::count_read(Instant now) {
   last_read_ = now;
+  reading_since_then_ += now - now_;
   if (++looks_with_reads_ % kSteadyReads != 0) return;
   if (now - std::exchange(counted_from_, now) < kSteadyReads * kSteadyReadGap) {
     readers_until_.store(now + kReadsExpectedFor, std::memory_order_relaxed);
@@ -94,6 +96,8 @@ RepairTime Pacer::repair_time() const {
   return busy_share_ < kHeavyShare ? RepairTime::kSome : RepairTime::kNone;
 }
 
+bool Pacer::is_busy_with_reads() const { return read_share_ >= kBusyReadShare; }
+
 void Pacer::advance(Instant now, Duration poll_for) {
   const Duration took = now - std::exchange(now_, now);
   if (poll_for > Duration::zero()) {
@@ -116,6 +120,7 @@ void Pacer::revise_busy_share() {
   follow(busy_share_, busy_since_then_);
   lasting_share_ += (busy_share_ - lasting_share_) * std::min(elapsed / 1s, 1.0);
   follow(repair_share_, repairing_since_then_);
+  follow(read_share_, reading_since_then_);
 }
 
 Pacer::Usage Pacer::Usage::of_this_thread(std::int64_t own_slices) {

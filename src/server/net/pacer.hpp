@@ -47,6 +47,8 @@ class Pacer {
   void end_repair(Instant now);
   /// A worker whose clients keep it busy leaves a repair only what they will not miss.
   RepairTime repair_time() const;
+  /// Whether so many reads come that a repair at full speed would show in their tail.
+  bool is_busy_with_reads() const;
   bool should_sleep() const { return now_ >= poll_until_; }
   /// Reads go before all other work, until they have left it under a quarter of the core for a
   /// while.
@@ -129,6 +131,8 @@ class Pacer {
   bool is_repairing_ = false;
   Duration repairing_since_then_{};
   double repair_share_ = 0;
+  Duration reading_since_then_{};
+  double read_share_ = 0;
   Duration awake_{};
   Usage usage_;
   bool was_contended_ = false;

@@ -56,8 +56,10 @@ class Worker final : private Outputs {
   /// From any thread.
   void deliver(protocol::ControlMessage message);
   void wake() { loop_.wake(); }
+  /// From any thread.
+  bool has_readers() const { return pacer_.has_readers(Clock::now()); }
   /// Whether it sleeps, and expects no reads. From any thread.
-  bool can_lend_cpu() const { return asleep_ && !pacer_.has_readers(Clock::now()); }
+  bool can_lend_cpu() const { return asleep_ && !has_readers(); }
 
  private:
   struct Link {
@@ -99,6 +101,7 @@ class Worker final : private Outputs {
   void note_copied(std::string_view part) override;
   bool has_spare_time() override;
   RepairTime repair_time() override { return pacer_.repair_time(); }
+  bool is_busy_with_reads() override { return pacer_.is_busy_with_reads(); }
   void wake_workers() override;
 
   WorkerGroup& group_;

@@ -18,6 +18,10 @@ constexpr std::uint64_t kPullId = 1;
 constexpr Duration kTickInterval = 4ms;
 // A page takes a worker 1 to 3 ms, so even the busiest gives a repair about a tenth of its time.
 constexpr Duration kLongestRest = 20ms;
+// At this pace a repair does not show in the reads' tail (journal/failure-at-peak.md).
+constexpr Duration kGentleRest = 6ms;
+// A worker goes faster if it would take longer than this to pull as much as its server stores.
+constexpr Duration kLongestGentleRepair = 45s;
 constexpr Duration kClaimPause = 200us;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kStalledAfter = 2s;
@@ -118,6 +122,13 @@ Filler::Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger)
       outputs_(outputs),
       merger_(merger) {}
 
+Duration Filler::rest_for(std::size_t page_bytes, std::uint64_t stored_bytes) {
+  const auto pages = static_cast<std::int64_t>(stored_bytes / protocol::kPageBytes) + 1;
+  const Duration for_full_page = std::min(kGentleRest, kLongestGentleRepair / pages);
+  return for_full_page * static_cast<std::int64_t>(std::min(page_bytes, protocol::kPageBytes)) /
+         static_cast<std::int64_t>(protocol::kPageBytes);
+}
+
 void Filler::tick(Instant now) {
   now_ = now;
   if (!wants_ticks() || now < next_tick_) return;
@@ -158,7 +169,8 @@ bool Filler::pull_next() {
   };
   const RepairTime time = outputs_.repair_time();
   if (pages_from(std::nullopt) >= (time == RepairTime::kPlenty ? kMaxPages : 1) ||
-      (time == RepairTime::kNone && now_ < last_asked_ + kLongestRest)) {
+      (time == RepairTime::kNone && now_ < last_asked_ + kLongestRest) ||
+      (now_ < last_asked_ + rest_ && outputs_.is_busy_with_reads())) {
     return false;
   }
   std::shared_ptr<Fill> fill = board_.claim([&](const Fill& waiting) {
@@ -208,6 +220,7 @@ bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
   if (!puller->fill) return true;
   next_claim_ = {};
   if (std::optional<PageDecoder> page = PageDecoder::open(frame)) {
+    rest_ = rest_for(frame.size(), ledger_.server_balance().used_bytes);
     take_page(std::exchange(puller->fill, nullptr), *page);
     return true;
   }

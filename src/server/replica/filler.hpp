@@ -3,7 +3,9 @@
 // It asks for a page when the worker has nothing else to do, and otherwise only every few
 // milliseconds, or more seldom still if clients keep the worker busy. That is the throttle: a
 // repair takes the idle time, and owners' writes go first. Each page in flight has a connection of
-// its own, which spreads them over the source's workers.
+// its own, which spreads them over the source's workers. Even idle time is not free while many
+// reads come, so the worker then rests after each page, unless the server is too large to afford
+// that.
 //
 // What a page brings corrupt is asked of the shard's other holders before the fill goes on, since
 // they may be dropped once it is done. It waits for a complete member for as long as that is one.
@@ -23,6 +25,9 @@ class Filler {
  public:
   /// Of one walk's finds. The next walk finds the rest.
   static constexpr std::size_t kMostMended = 4096;
+
+  /// How long after asking for such a page a worker that is busy with reads may ask for the next.
+  static Duration rest_for(std::size_t page_bytes, std::uint64_t stored_bytes);
 
   Filler(Holdings& holdings, Outputs& outputs, PageMerger& merger);
 
@@ -77,6 +82,7 @@ class Filler {
   Instant now_;
   Instant next_tick_;
   Instant last_asked_;
+  Duration rest_{};     // For the last page that came.
   Instant next_claim_;  // After finding nothing to claim.
 };
 

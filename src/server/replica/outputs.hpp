@@ -68,6 +68,7 @@ class Outputs {
   /// Whether nobody has wanted anything for so long that a job may take another slice at once.
   virtual bool has_spare_time() { return false; }
   virtual RepairTime repair_time() { return RepairTime::kPlenty; }
+  virtual bool is_busy_with_reads() { return false; }
   /// There are new fills, which any worker may take.
   virtual void wake_workers() {}
 };
