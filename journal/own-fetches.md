@@ -67,7 +67,7 @@ In a second run, the three that were kept took the queries over 200 µs at 16 M/
 
 The keeper's link rests, and its reads go to the other copies on the common lane. Once the routes change, seven servers are dealt to the seven keepers, so the number of requests stays as it was.
 
-These are all the runs, at 9 M/s, while other work loaded the machine. **The goal of at most two bad seconds is not shown to hold.**
+These are all the runs, at 9 M/s, while other work loaded the machine. **The goal of at most two bad seconds is not shown to hold.** [A later search](failure-at-peak.md) traced them.
 
 | Fault | Bad seconds | |
 |---|---|---|

@@ -46,4 +46,4 @@ Bad seconds have another cause. Each server has one core, and its disk's threads
 With no failure, tasks had a p99 of 180 µs and pipelines 254. With a server killed, 6 to 15 seconds of 15 were bad, against an aim of 2.
 
 Gathering every batch for 8 ms, to sync less often, made sends twice as large. It gave 267, 188 and 215 µs, against 244, 180 and 360, in three seconds each. That is no clear gain, and it was left out.
-Not tried: a spare core for each server, and repeating reads sooner.
+Not tried: a spare core for each server. [failure-at-peak](failure-at-peak.md#with-disks) has what helped.
