@@ -43,8 +43,9 @@ TEST_F(BadPeerTest, AKeyFromAnotherPoolIsRefused) {
 TEST_F(BadPeerTest, ATenantCannotClaimAnotherNameOrThePool) {
   listen();
   for (const char* claim : {"other", ""}) {
-    expect_close(connect({{claim}, secret.for_tenant("acme").key}), Kind::kWrongKey,
-                 "refused the key");
+    Credentials claimed = secret.for_tenant("acme");
+    claimed.identity.tenant = claim;
+    expect_close(connect(claimed), Kind::kWrongKey, "refused the key");
   }
   expect_refusal(Kind::kWrongKey);
 }

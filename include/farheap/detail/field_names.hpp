@@ -54,7 +54,7 @@ struct FieldAddress {
 template <std::size_t kIndex>
 struct TakeAddress {
   constexpr FieldAddress operator()(auto /*types*/, auto /*addressable*/, auto*... fields) const {
-    return std::array{FieldAddress{fields}...}[kIndex];
+    return std::array{FieldAddress{static_cast<const volatile void*>(fields)}...}[kIndex];
   }
 };
 

@@ -19,7 +19,8 @@ struct MeteredAccess::Miss {
 
 MeteredAccess::Miss* MeteredAccess::begin(ObjectId id, const std::type_info& type,
                                           bool is_access) noexcept try {
-  const runtime::CoreSpace& objects = runtime::core_of(objects_of(id));
+  const ObjectSpace handle = objects_of(id);
+  const runtime::CoreSpace& objects = runtime::core_of(handle);
   runtime::CoreHeap& heap = objects.heap();
   runtime::PointerTypes* const types = heap.meters().pointer_types();
   if (types == nullptr || !objects.is_open()) return nullptr;
