@@ -163,8 +163,13 @@ TEST_F(SlowDisks, SaveSeveralMegabytesInEachSync) {
   start_with(2);
   put(0);
   slow_down_all(200ms);
-  for (Key key = 0; key < kKeys; ++key) last_write_ = owner->write({{key, 140'000, false}});
-  EXPECT_EQ(await(last_write_, 700ms), Outcome::kOk);
+  const Instant began = world.now();
+  std::vector<Ticket> writes;
+  writes.reserve(kKeys);
+  for (Key key = 0; key < kKeys; ++key) writes.push_back(owner->write({{key, 140'000, false}}));
+  for (const Ticket& write : writes) ASSERT_EQ(await(write), Outcome::kOk);
+  EXPECT_LT(world.now() - began, 500ms);
+  last_write_ = writes.back();
   recover();
 }
 
