@@ -47,6 +47,8 @@ farheap_bench_test(Failover failover --held-gb 0.04 --cores 2 --workers 1 --rate
 farheap_bench_test(CatchUp catch-up --cap 32MiB --data 32MiB --cores 2 --servers 3 --racks 3 --rate
                    2e4 --disk --absence stop --away 200ms)
 farheap_bench_test(Repair repair --cap 32MiB --data 32MiB --servers 3)
+farheap_bench_test(BigServer big-server --objects 50000 --workers 1,2 --peer-workers 2 --cores 2
+                   --disk)
 farheap_bench_test(Clone clone ${small} --servers 3 --rate 2e4 --transfers 2000 --before 100ms)
 farheap_bench_test(ReaderRate reader-rate ${small} --rounds 1 --length 200ms)
 farheap_bench_test(Readers readers --readers 6 --data 16MiB --budget 8MiB --phase 300ms)
