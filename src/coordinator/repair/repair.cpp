@@ -126,7 +126,7 @@ void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server&
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
   heap.snapshots.note_new_copy(index, to.id());
-  begin_move(shard, from.id(), to.id(), heap.next_epoch());
+  begin_move(shard, from.id(), to.id(), heap.next_epoch(), from.assigned.draining);
   pool.catalog.set_shard(heap, index, std::move(shard), "a move begins");
 }
 
