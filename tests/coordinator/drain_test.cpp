@@ -1,6 +1,8 @@
 // Whether a drain is admitted, and what it costs tenants while it runs.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -45,6 +47,23 @@ TEST_F(Drain, OutlastsALongStallOfTheStoreInWhichItsTargetDies) {
   for (ModelServer& model : servers) model.fills = protocol::FillState::kDone;
   run_for(1min);
   EXPECT_THAT(members(heap), ::testing::ElementsAre(2, 3));
+}
+
+TEST_F(Drain, PullsFromTheMembersThatStay) {
+  policy.rebalance = false;
+  start(3);
+  open("a", kMiB);
+  run_for(1s);
+  for (ModelServer& model : servers) model.fills = protocol::FillState::kRunning;
+  constexpr ServerId kLeaver = 2;
+  ASSERT_EQ(call("server.drain", {{"server", hex_id(kLeaver)}}).verdict, Verdict::kOk);
+  run_for(1s);
+  std::set<ServerId> sources;
+  for (const ModelServer& model : servers) {
+    for (const protocol::FillReport& fill : model.fills_held()) sources.insert(fill.source);
+  }
+  EXPECT_EQ(sources.size(), 2);
+  EXPECT_FALSE(sources.contains(kLeaver));
 }
 
 TEST_F(Drain, TakesNothingFromAQuotaWithItsThirdCopies) {

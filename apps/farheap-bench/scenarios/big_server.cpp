@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <filesystem>
 #include <utility>
 
 #include "farheap/errors.hpp"
@@ -56,7 +57,6 @@ class BigServer : public Scenario {
                      .shape_pool =
                          [&](cluster::ClusterOptions& pool) {
                            pool.injected_delay = {};
-                           pool.before_launch = [this](auto& launch) { set_workers(launch); };
                            pool.uneven_servers = {server_on(0, peer_workers_),
                                                   server_on(1, peer_workers_)};
                          }});
@@ -67,6 +67,12 @@ class BigServer : public Scenario {
     return {.capacity_bytes = (objects_ * (value_bytes_ + kOverheadBytes) * 5 / 4) + (256 * kMiB),
             .workers = workers,
             .cpus = halves_.at(half)};
+  }
+
+  cluster::ServerOptions with_disk(unsigned workers) const {
+    cluster::ServerOptions options = server_on(1, workers);
+    options.disk = true;
+    return options;
   }
 
   static Report load_and_check(Parent& parent, const big_heap::Ledger& ledger) {
@@ -92,8 +98,7 @@ class BigServer : public Scenario {
       record("repair", workers, replace_copy(pool, server_on(1, workers)));
     report.set("held_gb", static_cast<double>(pool.status().used_bytes) / 2e9);
     if (rig_.disk) {
-      cluster::ServerOptions options = server_on(1, worker_counts_.back());
-      options.disk = true;
+      const cluster::ServerOptions options = with_disk(worker_counts_.back());
       record("repair_to_disk", options.workers, replace_copy(pool, options));
       for (const unsigned workers : worker_counts_)
         record("restart", workers, restart(pool, workers));
@@ -117,9 +122,8 @@ class BigServer : public Scenario {
 
   Report restart(Pool& pool, unsigned workers) {
     kill_tested(pool);
-    restarts_with_ = workers;
-    pool.restart(kServer, tested_);
-    restarts_with_ = 0;
+    std::filesystem::rename(pool.data_dir(tested_), pool.data_dir(pool.count(kServer)));
+    tested_ = pool.add_server(with_disk(workers));
     return time(pool, [&] { pool.wait_until_healthy(kPatience); });
   }
 
@@ -131,13 +135,6 @@ class BigServer : public Scenario {
     Report times = time(pool, [&] { pool.drain(tested_, kPatience); });
     pool.kill(kServer, tested_);
     return times;
-  }
-
-  void set_workers(cluster::Launch& launch) const {
-    for (std::string& word : launch.command) {
-      if (restarts_with_ != 0 && word.starts_with("--workers="))
-        word = fmt::format("--workers={}", restarts_with_);
-    }
   }
 
   /// Those that the server under test leaves free, and then the idle process's.
@@ -176,7 +173,6 @@ class BigServer : public Scenario {
   std::vector<unsigned> worker_counts_;
   std::array<Cpus, 2> halves_;
   std::size_t tested_ = 1;
-  unsigned restarts_with_ = 0;
 };
 
 const Registered<BigServer> kBigServer("big-server",
