@@ -1,7 +1,13 @@
 #include "transport/socket.hpp"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <string_view>
 
 #include "base/system_error.hpp"
 
@@ -20,6 +26,21 @@ bool limit_probe_interval(const FileDescriptor& socket, std::chrono::millisecond
   constexpr int kTcpRtoMaxMs = 44;  // Older headers lack it.
   const int value = static_cast<int>(most.count());
   return setsockopt(socket.get(), IPPROTO_TCP, kTcpRtoMaxMs, &value, sizeof value) == 0;
+}
+
+void prefer_bbr(const FileDescriptor& socket) {
+  // For a privileged process, each try would have the kernel run modprobe.
+  static std::atomic<bool> is_missing{false};
+  if (is_missing) return;
+  std::array<char, 32> name{};
+  socklen_t length = name.size() - 1;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &length) != 0) return;
+  if (const std::string_view used = name.data(); used != "cubic" && used != "reno") return;
+  constexpr std::string_view kBbr = "bbr";
+  if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kBbr.data(), kBbr.size()) != 0 &&
+      errno == ENOENT) {
+    is_missing = true;
+  }
 }
 
 Endpoint bind_socket(const FileDescriptor& socket, const Endpoint& address) {

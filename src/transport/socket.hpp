@@ -19,6 +19,10 @@ void set_option(const FileDescriptor& socket, int level, int option, int value);
 /// connection then ends after about 15 with no answer. False before Linux 6.15.
 bool limit_probe_interval(const FileDescriptor& socket, std::chrono::milliseconds most);
 
+/// Has a stream use BBR, where the kernel has it, in place of CUBIC or Reno. They take each lost
+/// packet for congestion (journal/lossy-paths.md). Any other was somebody's choice, and stays.
+void prefer_bbr(const FileDescriptor& socket);
+
 /// Returns the address with its real port. Throws InvalidArgument.
 Endpoint bind_socket(const FileDescriptor& socket, const Endpoint& address);
 

@@ -46,6 +46,7 @@ Wire::Wire(EventLoop& loop, FileDescriptor socket, const std::function<void(bool
     : socket_(std::move(socket)),
       fault_timer_(std::in_place, loop, [on_ready] { on_ready(true); }) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  prefer_bbr(socket_);
   // An idle connection to a host that has vanished ends in about a minute.
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
