@@ -123,10 +123,11 @@ void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server&
   const std::uint64_t bytes = pool.shard_bytes(heap, index);
   placer.spread().note_move(role_of(shard, from.id()), from.id(), to.id());
   book_transfer(pool, heap, to, pool.shard_bytes_with_credit(heap, index));
+  const bool spares_leaver = from.assigned.draining && from.assigned.transfers > 0;
   from.assigned.outgoing_bytes += bytes;
   ++from.assigned.transfers;
   heap.snapshots.note_new_copy(index, to.id());
-  begin_move(shard, from.id(), to.id(), heap.next_epoch(), from.assigned.draining);
+  begin_move(shard, from.id(), to.id(), heap.next_epoch(), spares_leaver);
   pool.catalog.set_shard(heap, index, std::move(shard), "a move begins");
 }
 

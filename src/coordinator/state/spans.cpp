@@ -203,12 +203,11 @@ void empty_doubted_copy(Shard& shard, ServerId server, Epoch epoch) {
   if (member != shard.members.end() && starts_later && !shard.lost) member->since = idle_since;
 }
 
-void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch, bool is_drain) {
+void begin_move(Shard& shard, ServerId from, ServerId to, Epoch epoch, bool spares_leaver) {
   FARHEAP_CHECK(shard.members.size() == 2 && shard.holds(from) && !shard.holds(to));
   const bool preferred = shard.members.front().server == from;
-  // Reads go to the first member, so the second is the one with time to be a source. But a drain
-  // pulls from the members that stay, which are many, so that the leaver does not set its pace.
-  const Member& source = is_drain && !preferred ? shard.members.front() : shard.members.back();
+  // Reads go to the first member, so the second is the one with time to be a source.
+  const Member& source = spares_leaver && !preferred ? shard.members.front() : shard.members.back();
   const Member newcomer{to, epoch, source.server};
   shard.members.insert(preferred ? shard.members.begin() : shard.members.end(), newcomer);
 }

@@ -88,7 +88,8 @@ void empty_doubted_copy(protocol::Shard& shard, protocol::ServerId server, proto
 
 /// Starts a planned move. The leaver goes in the middle of the three members, which is how any
 /// coordinator knows whom to drop, and the newcomer on the side that it is to end up on.
+/// With `spares_leaver` it pulls from the member that stays, so that no one server paces a drain.
 void begin_move(protocol::Shard& shard, protocol::ServerId from, protocol::ServerId to,
-                protocol::Epoch epoch, bool is_drain);
+                protocol::Epoch epoch, bool spares_leaver);
 
 }  // namespace farheap::coordinator
