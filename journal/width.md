@@ -46,7 +46,7 @@ the mean width reached 5.2 during a rolling restart. The rule stays, since width
 
 A whole fleet's upgrade copies 10% more than the pool holds. Pulling every shard from the member that stays would
 lift the limit of the leaver's link, from 22 hours to 16 on paper. It would put all the pulls on servers that answer
-reads for those heaps, and was not built.
+reads for those heaps, and was not built until [0.7](one-large-server.md#drain).
 
 ## On real pools
 

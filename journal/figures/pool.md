@@ -107,7 +107,7 @@ farheap-bench fleet --servers 32 --capacity 64MiB --clients 10 --spread 4 --heap
 
 ## Drains
 
-These are three drains each of `fleet`, under load, on an idle virtual machine with 8 vCPUs.
+These are from before a drain [pulled from the members that stay](../one-large-server.md#drain): three drains each of `fleet`, under load, on an idle virtual machine with 8 vCPUs.
 Each server has one worker. Both pools have `--clients 6 --heaps 30 --spread 4`.
 
 | Measured | Drained, MB/s | The leaver's worker is busy | Targets | The busiest takes |

@@ -104,16 +104,15 @@ all over the pool. A smaller `scatter_width` makes that less likely, and the rep
 With disks, a rack restarts at once, and its servers [pull only what they missed](../../docs/internals/catching-up.md). Each rack takes about the time to [load a disk](../../docs/operating/sizing.md#disks), and two walks of a server's objects: one before it stops,
 to check the other copies' checksums, and one to catch up. That has not been timed at this size.
 
-With no disks, each server is drained before it restarts. The new members of its preferred copies pull from the second copies, all
-over the pool, and those of its second copies pull from the server itself. The bytes here come from the real
+With no disks, each server is drained before it restarts. The new members pull from the members that stay, all
+over the pool. The bytes here come from the real
 coordinator among model servers of this size, 84% full: `coordinator_test --gtest_also_run_disabled_tests
 --gtest_filter='FleetUpgrade.*'`. The times are extrapolated.
 
 | Over all 80 drains | Bytes | At | Time |
 |---|---|---|---|
-| Copied, to 38 servers in each drain | 497 TB | | |
-| Into the busiest target of each | 44 TB | 0.77 GB/s, as in a repair | 16 h |
-| Out of the busiest source of each | 202 TB | 2.5 GB/s, which is 25 Gbit/s less its usual traffic | 22 h |
+| Copied, to 25 servers in each drain | 412 TB | | |
+| Into the busiest target of each | 43 TB | 0.77 GB/s, as in a repair | 16 h |
+| Out of the busiest source of each | 22 TB | The same | 8 h |
 
-A [real drain](pool.md#drains) is bound by the leaving server's cores, at about 0.44 GB/s each. If it holds for the eight workers that a server has to spare, a drain takes 27 minutes, and
-**the pool's upgrade 36 hours**. With twice the spare cores, the link's 22 hours would be the limit. No drain has been timed with more than one worker.
+So a drain takes 12 minutes, and **the pool's upgrade 16 hours**. [Before 0.7](../one-large-server.md#drain) the leaver was the busiest source, and its cores made that 36 hours.

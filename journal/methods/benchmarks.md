@@ -280,6 +280,11 @@ third reads and overwrites, and a fourth flushes. `still` has `refused_per_s`, `
 `overwrites_per_s` and `flush_max_ms` with nothing freed, and `freeing` has the same while the third
 thread frees one object in 64.
 
+## big-server
+
+Loads `--objects` (20 million) values of `--value` (256 B) into a pool of two. For each count in `--workers` (1,2,4,8) it replaces one server with an empty one of that many workers, and times the repair.
+With `--disk` it then fills one that has a disk, and times its restart with each count. Last, it drains that server into a third, kills the peer and checks every key. [One large server](../one-large-server.md) has the results.
+
 ## catch-up
 
 Takes servers away for `--away` (2 s) under the main job at `--rate` (2e6), waits until the pool is healthy and has stopped moving shards, and reads every key back.
