@@ -48,6 +48,7 @@ A draining server is now the source of one move at a time. The others pull from 
 | Its eight restarts | 38.3 s | 31.6 s |
 
 [Width](width.md#a-drain-to-many-targets) had left this unbuilt, for fear of pulls on servers that answer reads. At that rate they did not show. Higher rates were not tried.
+Among the [model servers](figures/sizing.md#a-rolling-upgrade) of a whole upgrade, the busiest sources send 22 TB in place of 206, and the busiest targets take 43 TB either way.
 
 Those runs were of a first form, "Pull a drained shard from the member that stays", in which the leaver was never a source. It failed the set-up of `Hazard.ACopyThatWasFilledWithUnsavedWritesCanTakeThemBack`,
 which drains a second copy so that the newcomer gets its unsaved writes. Nothing was lost there. "Let a draining server be the source of one move at a time" keeps a lone move away from the readers, as all other moves are, and that test is unchanged.
@@ -56,4 +57,16 @@ which drains a second copy so that the newcomer gets its unsaved writes. Nothing
 
 ## Restart
 
-RESTART
+This is one run of `big-server --objects 15000000 --disk`, which holds **only 4.9 GB, on a machine with a load average of 110**. Every key was right.
+
+| Workers | Seconds until the pool is healthy | CPU seconds |
+|---|---|---|
+| 1 | 11.3 | 9.6 |
+| 4 | 4.3 | 7.5 |
+| 8 | 4.6 | 8.9 |
+
+One worker loads 1.3 million objects a second, as the sizing page assumed. **Eight were no faster than four.** That disk reads 1.4 GB/s with one request at a time, which accounts for about 3 s, and the busy cores may explain the rest.
+At the best of these rates 100 GB take 90 s. Whether 16 workers load 16 times as fast is still not shown.
+
+By reading, they will not while the log is replayed. Checkpoints load side by side, but one thread reads the log and verifies its checksums, 16 MiB at a time, and all workers wait for the slowest after each such window.
+Several windows in flight, and a queue for each copy in place of that wait, would lift both limits. That needs faster drives to measure, and was not built.

@@ -79,7 +79,7 @@ Each must honour a sync.
 | A restart reads | Up to 2.3 × 5.6 TB | 13 TB, or 7 min at 6 GB/s a drive |
 | It loads | 17 billion objects, at [1.3 M a second](../../docs/internals/server.md#disks) on each of 16 cores | **14 min** |
 
-Servers load side by side, so the whole pool is back about 15 minutes after its machines are, if loading scales to 16 cores. That has not been measured. With one drive that reads 2 GB/s, it would take nearly two hours.
+Servers load side by side, so the whole pool is back about 15 minutes after its machines are, if loading scales to 16 cores. That [has not been shown](../one-large-server.md#restart). With one drive that reads 2 GB/s, it would take nearly two hours.
 
 In [one run](../real-power-loss.md) on 24 virtual machines with 1 GiB and one worker each, the pool was healthy 6.3 s after they had restarted from a power cut, with nothing lost.
 That was 0.3 s after the slowest had loaded. Their speeds differed by twice.
