@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <deque>
@@ -787,6 +788,55 @@ TEST_F(DirectReaderTest, ALateReadIsAnsweredByTheOtherCopy) {
   EXPECT_EQ(own.answered_reads, 0U);
   direct.exchange(now += 10ms, false);
   EXPECT_EQ(read.references, 1U);
+}
+
+class ReaderWithFlash : public DirectReaderTest {
+ protected:
+  ReaderWithFlash() {
+    reader.set_routes(
+        {.servers = {first.route(), second.route()},
+         .shards = {{.count = 2, .servers = {0, 1}, .second_may_be_on_flash = true}}});
+    share_of_second(10);
+  }
+
+  /// Reads keep coming, on both kinds of link, and the preferred copy answers none.
+  void stall(Duration time) {
+    gap = 250us;
+    for (const Instant end = now + time; now < end; second.serve()) {
+      started.push_back(&send_read(direct));
+      started.push_back(&start_read());
+      reader.poll(now);
+    }
+  }
+  bool are_all_answered_by(const std::vector<LoadedServer*>& servers) {
+    const auto are_answered = [this] { return std::ranges::all_of(started, &Read::is_claimed); };
+    for (const Instant end = Clock::now() + 30s; !are_answered() && Clock::now() < end;) {
+      for (LoadedServer* server : servers) server->serve();
+      direct.exchange(now += 10us, true);
+      reader.poll(now);
+    }
+    return are_answered();
+  }
+
+  std::vector<const Read*> started;
+};
+
+TEST_F(ReaderWithFlash, APassingStallSendsNoReadToFlash) {
+  stall(6ms);
+  EXPECT_TRUE(are_all_answered_by({&first, &second}));
+  EXPECT_EQ(second.reads, 0U);
+}
+
+TEST_F(ReaderWithFlash, ALongSilenceSendsEveryReadThereUntilItEnds) {
+  stall(30ms);
+  EXPECT_TRUE(are_all_answered_by({&second}));
+  EXPECT_EQ(share_of_second(1), 1);
+  const std::uint64_t replies = reader.stats().replies;
+  for (const Instant end = Clock::now() + 30s;
+       reader.stats().replies == replies && Clock::now() < end; reader.poll(now)) {
+    first.serve();
+  }
+  EXPECT_EQ(share_of_second(10), 0);
 }
 
 TEST_F(DirectReaderTest, ALateReplyThatComesBeforeTheOtherCopysIsUsed) {

@@ -44,6 +44,7 @@ struct Pair {
   std::array<Copy*, 2> in_order(bool wants_other_choice) const {
     return wants_other_choice && other_choice != 0 ? std::array{copies[1], copies[0]} : copies;
   }
+  bool second_may_be_on_flash() const { return copies[1] != nullptr && other_choice == 0; }
 
   const std::array<Copy*, 2> copies;
   /// The second copy's server, or zero: see `may_ask_either`.

@@ -105,6 +105,8 @@ class Link {
   bool is_suspect() const { return silent_since() != Instant::max(); }
   /// When it became suspect, or `Instant::max()`.
   Instant silent_since() const { return silent_since_.load(std::memory_order_relaxed); }
+  /// For how long it had been suspect when its timers last ran. Negative if it is not.
+  Duration silence() const { return timed_at_.load(std::memory_order_relaxed) - silent_since(); }
   /// More is queued than the server will take.
   bool is_backed_up() const { return backed_up_.load(std::memory_order_relaxed); }
   /// Its datagrams, or the large ones, get no answer. It takes no reads until they do again.
@@ -265,6 +267,7 @@ class Link {
   Instant slowed_at_;
   Instant forgotten_sent_at_;
   Instant report_at_;
+  std::atomic<Instant> timed_at_{};
   PathTrial trial_;
   LinkStats stats_;
   std::vector<Request> requests_;

@@ -36,6 +36,7 @@ void Link::run_timers(Instant now) {
     if (!lock_.try_lock(now)) return;
     const std::lock_guard lock(lock_, std::adopt_lock);
     if (closed_) return;
+    timed_at_.store(now, std::memory_order_relaxed);
     const auto check_deadline = [&](std::size_t slot) {
       if (now >= requests_[slot].deadline) on_deadline(requests_[slot], now, to_reroute);
     };

@@ -16,6 +16,9 @@ namespace {
 
 // After this, a read goes over a stream, which survives any loss and knows why a copy is silent.
 constexpr int kMaxRetries = 4;
+// The third repeat of a read leaves after about this long.
+constexpr Duration kSilenceBeforeFlash = std::chrono::milliseconds(10);
+constexpr int kRetriesBeforeFlash = 3;
 
 constexpr Duration kSeldom = std::chrono::microseconds(200);
 constexpr Duration kListLifetime = std::chrono::milliseconds(250);
@@ -37,6 +40,14 @@ bool can_spare(int descriptor) {
 // Such a link is no refuge from another's passing stall. A read goes there only once it is late.
 bool is_far_slower(const Link& link, const Link& other) {
   return link.round_trip() > 2 * other.round_trip() + std::chrono::milliseconds(1);
+}
+
+// Nor is a copy on flash. Reads that share its request would be late too, and go to flash in their
+// turn, so one stall could keep a whole pool slow. See journal/flash.md.
+bool is_worth_flash(const Read& read, const Link* preferred) {
+  return preferred == nullptr || preferred->has_bad_path() || preferred->is_known_to_be_held_up() ||
+         preferred->silence() >= kSilenceBeforeFlash ||
+         read.retries.load(std::memory_order_relaxed) >= kRetriesBeforeFlash;
 }
 
 // A pseudo-random number from 0 up to 1. A heap's reads that start within about 16 us of each other
@@ -217,7 +228,12 @@ Link* Reader::choose(const Read& read, const Link* avoid) {
   if (Link* link = choose_private(read)) return link;
   const LaneIndex wanted = read.lane.load(std::memory_order_relaxed);
   const LaneIndex lane = is_kept(wanted) ? wanted : kCommonLane;
-  const auto [first, second] = in_order(pair_of(read.hash), lane, read.started);
+  Pair& pair = pair_of(read.hash);
+  auto [first, second] = in_order(pair, lane, read.started);
+  if (pair.second_may_be_on_flash() &&
+      !is_worth_flash(read, link_to(*first, 0, lane, read.started))) {
+    second = nullptr;
+  }
   Link* backed_up = nullptr;
   Link* doubtful = nullptr;
   for (Copy* copy : {first, second}) {

@@ -138,20 +138,25 @@ void ReadPort::park(const DatagramRequest& request, const ReadPort& by) {
   if (&by != this) parked_at_progress_.reset();
 }
 
+// One turn's worth, so that reads from memory do not wait for a whole round.
 bool ReadPort::answer_parked() {
   RecordReader& reader = flash_lane_->flash()->reader;
   reader.poll();
-  if (std::exchange(parked_at_progress_, reader.progress()) == reader.progress()) return false;
-  const std::deque<Waiting> parked = std::exchange(parked_, {});
-  for (auto next = parked.begin(); next != parked.end();) {
-    std::array<DatagramRequest, kTurnRequests> turn;
-    std::size_t count = 0;
-    for (; count < turn.size() && next != parked.end(); ++next)
-      turn[count++] = {{next->message.data(), next->message.size()}, next->channel, next->path};
-    answer(std::span(turn).first(count), *this);
-    socket_.flush();
+  if (untried_ == 0) {
+    if (std::exchange(parked_at_progress_, reader.progress()) == reader.progress()) return false;
+    untried_ = parked_.size();
   }
-  return parked_.size() < parked.size();
+  const std::size_t before = parked_.size();
+  const std::size_t count = std::min({untried_, before, kTurnRequests});
+  untried_ -= count;
+  std::array<Waiting, kTurnRequests> taken;
+  std::array<DatagramRequest, kTurnRequests> turn;
+  for (std::size_t i = 0; i < count; ++i, parked_.pop_front()) {
+    const Waiting& next = taken[i] = std::move(parked_.front());
+    turn[i] = {{next.message.data(), next.message.size()}, next.channel, next.path};
+  }
+  answer(std::span(turn).first(count), *this);
+  return parked_.size() < before;
 }
 
 void ReadPort::answer_held(ReadPort& by) {

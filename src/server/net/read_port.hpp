@@ -87,7 +87,9 @@ class ReadPort {
   std::deque<Waiting> light_;
   std::deque<Waiting> heavy_;
   std::deque<Waiting> parked_;  // They wait for flash.
-  /// How far the worker's reads of flash had got when all of those were last tried.
+  /// They are tried in rounds, the oldest first. Those at the front have yet to be, in this one.
+  std::size_t untried_ = 0;
+  /// How far the worker's reads of flash had got when the round began.
   std::optional<std::uint64_t> parked_at_progress_;
 };
 
