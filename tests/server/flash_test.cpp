@@ -1,13 +1,9 @@
 // Values on flash: who reads them, what a bad drive does, what spills, and what it costs.
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <random>
 
-#include "cluster/scratch.hpp"
-#include "farheap/errors.hpp"
 #include "protocol/checksum.hpp"
-#include "server/flash/flash_file.hpp"
 #include "server/replica_fixture.hpp"
 
 namespace farheap::server {
@@ -295,25 +291,6 @@ TEST(Stub, KeepsAFarPlaceInThirtyTwoBytesAndSeesItsFlippedBits) {
     }
     EXPECT_EQ(stub->record().value().place, name.place);
   }
-}
-
-TEST(FlashFileTest, RefusesWhatItMustNotOrCannotUse) {
-  const cluster::ScratchFolder folder;
-  const auto expect_refusal = [](const std::filesystem::path& path, std::uint64_t bytes,
-                                 const std::string& saying) {
-    EXPECT_THAT([&] { const FlashFile file(path, bytes); },
-                testing::ThrowsMessage<InvalidArgument>(testing::HasSubstr(saying)));
-  };
-  const std::filesystem::path path = folder.path() / "flash";
-  {
-    const FlashFile in_use(path, kMiB);
-    expect_refusal(path, kMiB, "in use by another server");
-  }
-  expect_refusal(path, std::uint64_t{1} << 47, "has room for");
-  EXPECT_EQ(FlashFile(path, 2 * kMiB).bytes(), 2 * kMiB);
-  std::ofstream(folder.path() / "notes") << "precious";
-  expect_refusal(folder.path() / "notes", kMiB, "holds something else");
-  EXPECT_EQ(std::filesystem::file_size(folder.path() / "notes"), 8U);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <liburing.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -12,6 +13,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <tuple>
 
 #include "base/check.hpp"
@@ -28,17 +30,18 @@ constexpr std::string_view kFlashLabel = "farheap flash file: scratch space of a
 
 class Ring final : public FlashQueue {
  public:
-  explicit Ring(int file) : file_(file) {
-    if (const int result = ::io_uring_queue_init(kMostUnderWay, &ring_, 0); result < 0)
-      throw_errno<InvalidArgument>("flash_file needs io_uring, which cannot be set up", -result);
-  }
+  explicit Ring(int file) : file_(file), error_(-::io_uring_queue_init(kMostUnderWay, &ring_, 0)) {}
   ~Ring() override {
+    if (error_ != 0) return;
     while (!wanted_bytes_.empty()) {
       ::io_uring_submit_and_wait(&ring_, 1);
       poll([](std::uint64_t /*tag*/, bool /*succeeded*/) {});
     }
     ::io_uring_queue_exit(&ring_);
   }
+
+  /// It is of no use unless this is zero.
+  int error() const { return error_; }
 
   void add(const Request& request) override {
     io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
@@ -67,6 +70,7 @@ class Ring final : public FlashQueue {
  private:
   const int file_;
   io_uring ring_{};
+  const int error_;
   std::map<std::uint64_t, int> wanted_bytes_;
 };
 
@@ -84,19 +88,20 @@ void check_room(int file, const std::string& name, const struct stat& status, st
 }  // namespace
 
 FlashFile::FlashFile(const std::filesystem::path& path, std::uint64_t bytes)
-    : file_(::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR)),
-      bytes_(bytes) {
+    : file_(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)), bytes_(bytes) {
   const std::string name = "flash_file " + path.string();
   struct stat status{};
   if (!file_ || ::fstat(file_.get(), &status) != 0)
-    throw_errno<InvalidArgument>("cannot open " + name + " for direct I/O");
+    throw_errno<InvalidArgument>("cannot open " + name);
   if (!S_ISREG(status.st_mode)) throw InvalidArgument(name + " is not a regular file");
   if (::flock(file_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) throw_errno<InvalidArgument>("cannot lock " + name);
     throw InvalidArgument(name + " is in use by another server");
   }
+  if (::fcntl(file_.get(), F_SETFL, O_DIRECT) != 0)
+    spdlog::warn("{} goes through the page cache, since its file system has no direct I/O", name);
   // Or a read could wait for the file system's journal. Only the file's owner may ask for this.
-  std::ignore = ::fcntl(file_.get(), F_SETFL, O_DIRECT | O_NOATIME);
+  std::ignore = ::fcntl(file_.get(), F_SETFL, ::fcntl(file_.get(), F_GETFL) | O_NOATIME);
   const Mapping page(kFlashPageBytes, Mapping::Pages::kSmall);
   if (::pread(file_.get(), page.data(), kFlashPageBytes, 0) < 0)
     throw_errno<InvalidArgument>("cannot read " + name);
@@ -112,6 +117,15 @@ FlashFile::FlashFile(const std::filesystem::path& path, std::uint64_t bytes)
   }
 }
 
-std::unique_ptr<FlashQueue> FlashFile::open_queue() { return std::make_unique<Ring>(file_.get()); }
+std::unique_ptr<FlashQueue> FlashFile::open_queue() {
+  if (!threads_) {
+    auto ring = std::make_unique<Ring>(file_.get());
+    if (ring->error() == 0) return ring;
+    spdlog::warn("flash_file is used through threads, which is slower, for want of io_uring: {}",
+                 std::generic_category().message(ring->error()));
+    threads_.emplace(file_.get(), kFlashPageBytes);
+  }
+  return threads_->open_queue();
+}
 
 }  // namespace farheap::server

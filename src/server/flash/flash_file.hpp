@@ -1,10 +1,12 @@
-// A file as a flash device, used through io_uring and past the page cache.
+// A file as a flash device, used through io_uring and past the page cache wherever it can be.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/file_descriptor.hpp"
 #include "server/flash/flash_device.hpp"
+#include "server/flash/flash_threads.hpp"
 
 namespace farheap::server {
 
@@ -20,6 +22,7 @@ class FlashFile final : public FlashDevice {
  private:
   FileDescriptor file_;
   std::uint64_t bytes_;
+  std::optional<FlashThreads> threads_;
 };
 
 }  // namespace farheap::server
