@@ -268,6 +268,19 @@ TEST_F(ShortMemory, ValuesTooSmallToSpillUseUpTheCreditBeforeTheMemory) {
   EXPECT_GT(used_bytes(1), server(1).holdings.capacity_bytes() * 9 / 10);
 }
 
+TEST_F(ShortMemory, WhileItsDriveTakesNoWritesAServerIsAsFullAsItsMemory) {
+  const std::uint64_t capacity_bytes = server(1).holdings.capacity_bytes();
+  server(1).flash->hangs = true;
+  save(0, 5000, 10'000);
+  EXPECT_LT(used_bytes(1), capacity_bytes / 2);
+  run_for(6s);
+  EXPECT_GT(used_bytes(1), capacity_bytes * 9 / 10);
+  server(1).flash->hangs = false;
+  run_for(1s);
+  EXPECT_LT(used_bytes(1), capacity_bytes / 2);
+  expect_all(first_);
+}
+
 TEST(Stub, KeepsAFarPlaceInThirtyTwoBytesAndSeesItsFlippedBits) {
   MemoryFlash device(16 * kGiB);
   Store store({.capacity_bytes = kMiB, .flash = {&device, kMiB}});

@@ -61,6 +61,7 @@ void FlashSpace::release(Place place, std::size_t bytes) {
 }
 
 std::uint64_t FlashSpace::room_bytes() const {
+  if (stalled_writers_.load(std::memory_order_relaxed) != 0) return 0;
   return free_bytes() - std::min<std::uint64_t>(free_bytes(), reserved_blocks() * block_bytes());
 }
 

@@ -78,8 +78,10 @@ class FlashSpace {
 
   std::uint64_t bytes() const { return blocks_.size() * block_bytes(); }
   std::uint64_t free_bytes() const { return free_count_.load() * block_bytes(); }
-  /// The part of that which new values may take.
+  /// The part of that which new values may take. It is none while any writer is stalled, so that
+  /// the server counts as full once its memory is, and its copies move to others.
   std::uint64_t room_bytes() const;
+  void add_stalled_writers(int count) { stalled_writers_ += count; }
 
   /// A request has ended, after any retries.
   void note_outcome(Place place, bool succeeded);
@@ -103,6 +105,7 @@ class FlashSpace {
   const std::size_t largest_value_bytes_;
   std::vector<Block> blocks_;
   std::atomic<std::size_t> free_count_;
+  std::atomic<int> stalled_writers_{0};
   std::atomic<bool> has_failures_{false};
   std::atomic<bool> has_failed_{false};
   std::mutex mutex_;

@@ -1,12 +1,15 @@
 #include "server/flash/record_writer.hpp"
 
+#include <chrono>
 #include <cstring>
+#include <utility>
 
 namespace farheap::server {
 namespace {
 
 constexpr std::size_t kUsualFlashBatchBytes = std::size_t{256} << 10;
 constexpr std::uint8_t kMostWriteAttempts = 2;
+constexpr Duration kLongestFlashWrite = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -81,6 +84,17 @@ void RecordWriter::poll() {
   });
   if (const Batch& oldest = batches_.front(); oldest.succeeded)
     space_.note_written(oldest.start, oldest.start + oldest.bytes);
+}
+
+void RecordWriter::tick(Instant now) {
+  if (now - watched_since_ >= kLongestFlashWrite) poll();  // The process may have been paused.
+  std::optional<std::uint64_t> awaited;
+  if (is_busy() && !batches_.front().succeeded) awaited = batches_.front().tag;
+  if (std::exchange(watched_tag_, awaited) != awaited || !awaited) watched_since_ = now;
+  const bool is_stalled = now - watched_since_ >= kLongestFlashWrite;
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  space_.add_stalled_writers(is_stalled ? 1 : -1);
+  if (is_stalled) ++errors_;
 }
 
 std::optional<RecordWriter::Ended> RecordWriter::ended() const {

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/clock.hpp"
 #include "base/mapping.hpp"
 #include "server/flash/flash_record.hpp"
 
@@ -38,6 +39,8 @@ class RecordWriter {
   void flush();
 
   void poll();
+  /// Tells the space whether a write has been under way for seconds.
+  void tick(Instant now);
   bool is_busy() const { return !batches_.empty() && batches_.front().attempts != 0; }
   std::optional<Ended> ended() const;
   void pop_ended();
@@ -70,6 +73,9 @@ class RecordWriter {
   std::uint64_t next_tag_ = 0;
   std::optional<FlashSpace::Place> block_;
   FlashSpace::Place next_place_ = 0;
+  std::optional<std::uint64_t> watched_tag_;
+  Instant watched_since_;
+  bool is_stalled_ = false;
   std::atomic<std::uint64_t> written_bytes_{0};
   std::atomic<std::uint64_t> errors_{0};
 };

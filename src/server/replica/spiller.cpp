@@ -31,6 +31,7 @@ Spiller::Spiller(Holdings& holdings, std::size_t worker, Outputs& outputs)
 void Spiller::tick(Instant now) {
   now_ = now;
   flash_.reader.tick(now);
+  flash_.writer.tick(now);
 }
 
 bool Spiller::wants_ticks() const {
