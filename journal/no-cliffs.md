@@ -62,6 +62,10 @@ The first idea was to swap out a list of changed containers as the barrier begin
 and count on every pop that has ended by then being published in the same barrier. A queue that wakes between the swap and the marks
 would be passed by. So the set is ordered by ID, and the barrier asks it for the next member at each step.
 
+A review found one hole. The heap forgets idle containers, and a barrier may still hold one that has since been opened anew under the
+same ID. Taking the old one off the set took the new one off for good, since its flag stayed set. A forgotten container now loses its flag,
+and one without a flag removes nothing. This was found by reading, and shown only on the set itself.
+
 What is left:
 
 - `stats()` returns a row for each container, and `close()` ends each. Both take a few µs for each.

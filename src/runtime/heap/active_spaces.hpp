@@ -28,7 +28,8 @@ class ActiveSpaces {
   }
   void remove_if(protocol::ContainerId id, Flag& flag, FunctionRef<bool()> has_no_work) {
     const std::lock_guard lock(mutex_);
-    flag = false;
+    // If it has been forgotten, the member with that ID is the same container opened anew.
+    if (!flag.exchange(false)) return;
     if (has_no_work()) {
       ids_.erase(id);
     } else {
@@ -36,8 +37,9 @@ class ActiveSpaces {
     }
   }
   /// For a container that nobody can use any more.
-  void remove(protocol::ContainerId id) {
+  void remove(protocol::ContainerId id, Flag& flag) {
     const std::lock_guard lock(mutex_);
+    flag = false;
     ids_.erase(id);
   }
   /// The lowest member above `id`, or of all.

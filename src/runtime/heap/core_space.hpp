@@ -184,6 +184,7 @@ class CoreSpace final : public Space, public SavedContainer {
   /// next barrier nothing either, the container is no longer active.
   void note_barrier_began();
   void note_barrier_ended();
+  ActiveSpaces::Flag& active_flag() { return is_active_; }
   std::uint64_t count();
   bool is_empty();
   /// Erases every key at one instant. A guard keeps its object until it ends, for its holder alone.

@@ -69,10 +69,10 @@ void SpaceTable::retire_idle() {
     } else {
       forgotten_ += row.space->stats();
       row.space->close();
+      active_.remove(found->first, row.space->active_flag());
       heap_.engine().store().remove_space(row.space->index());
       heap_.engine().store().arena.charge(-kBytesPerSpace);
       heap_.barrier().keep_through_round(std::move(row.space));
-      active_.remove(found->first);
       rows_.erase(found);
     }
   }
