@@ -71,3 +71,16 @@ The flushes of 6 s were not seen again, so that they had this cause is inferred.
 The window is now 6 MiB for a server with a disk, which is about what the outbox can lend. On the busy machine, with two servers, files in RAM and 40 ms added to each sync,
 the longest flush at 0.5 M/s went from 1,146 and 1,034 ms to 797 and 776. The cost is that six owners, not sixteen, can fill a slow log's backlog.
 A disk that cannot take 2.3 times what is saved will still hold up flushes.
+
+## With all the changes
+
+Two runs of 15 s each, with the fault after 5 s and no last pass over every key. No answer was wrong, and no query took over 2.9 ms.
+
+| | p99, µs | Bad seconds | Of those, before the fault | Longest flush, ms |
+|---|---|---|---|---|
+| `failure@9e6` | 183, 172 | 2, 1 | 1, 0 | 719, 723 |
+| `pause@9e6` | 194, 180 | **4**, 1 | 2, 0 | **1,105; 1,199** |
+| `--disk`, `failure@2e6` | 190, 190 | **4**, 2 | 2, 1 | 906, 902 |
+
+No run had more than two bad seconds from the fault on. But two runs **miss** the goal of two in all, and with disks every second's p99 is within 33 µs of the budget.
+Both pauses had a flush of over a second, which is not traced. It is presumably the one that waits for the paused server to be replaced. The one earlier run had 803 ms.
