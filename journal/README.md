@@ -42,6 +42,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which queries are late at 12 million a second, and why? | [late-queries](late-queries.md) |
 | What does a keeper's turn cost, and which orders of it lost? | [turns](turns.md) |
 | How much of a query thread's time may upkeep have? | [upkeep-share](upkeep-share.md) |
+| What grew with idle containers, a smaller cache, or many queries at once? | [no-cliffs](no-cliffs.md) |
 | What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
 
 ## Misses

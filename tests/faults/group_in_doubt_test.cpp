@@ -14,7 +14,8 @@ class GroupInDoubt : public FaultTest {
   using Texts = HashMap<std::uint64_t, std::string>;
   static constexpr std::uint64_t kEntries = 100;
   static constexpr std::size_t kServers = 8;
-  static constexpr std::size_t kForgotten = 6;
+  // Two survivors can have every other shard between them, and so each piece or its twin.
+  static constexpr std::size_t kForgotten = 7;
 
   void SetUp() override {
     start(kServers);
@@ -130,7 +131,7 @@ TEST_F(GroupInDoubt, OnceTheLossIsAcceptedTheHeapOpensAndNothingReturns) {
   EXPECT_GT(lost, 0);
   EXPECT_LT(lost, kEntries);
   stage().heal();
-  wait_for_servers(kServers);
+  wait_for_servers(pool().count(cluster::NodeKind::kServer));
   EXPECT_EQ(count_lost_keys(open_next()), lost);
 }
 
