@@ -19,6 +19,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What breaks at billions of objects? | [real-size](real-size.md) |
 | What breaks at 4,000 heaps? | [fleet](fleet.md) |
 | Do 300 programs on 80 servers outlast a lost rack and a power cut, and 1,000 readers theirs? | [customers-fleet](customers-fleet.md) |
+| How fast is one large server repaired, drained and restarted? | [one-large-server](one-large-server.md) |
 
 ## Local memory and threads
 
@@ -43,6 +44,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What does a keeper's turn cost, and which orders of it lost? | [turns](turns.md) |
 | How much of a query thread's time may upkeep have? | [upkeep-share](upkeep-share.md) |
 | What grew with idle containers, a smaller cache, or many queries at once? | [no-cliffs](no-cliffs.md) |
+| What do a dead server, a repair and a disk's threads cost the slowest queries? | [failure-at-peak](failure-at-peak.md) |
 | What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
 
 ## Misses
@@ -62,6 +64,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How can a chain of pointers cost one round trip? | [following-pointers](following-pointers.md) |
 | How can a chain that was made apart cost one round trip? | [servers-follow-pointers](servers-follow-pointers.md) |
 | What if a path loses datagrams? | [bad-paths](bad-paths.md) |
+| What keeps a large value moving on a path that loses packets? | [lossy-paths](lossy-paths.md) |
 | How are retries kept from feeding an overload? | [overload](overload.md) |
 
 ## Saving

@@ -97,7 +97,7 @@ TEST_F(Load, AHotServerPassesNoReadsToSecondCopiesOnFlash) {
   for (const HeapId heap : heaps) before[heap] = record(heap).shards[0];
   serve_for(60s);
   for (const auto& [heap, was] : before) {
-    const Shard& is = record(heap).shards[0];
+    const Shard is = record(heap).shards[0];
     EXPECT_TRUE(is.epoch != was.epoch || is.members == was.members) << "a swap in heap " << heap;
   }
   EXPECT_GT(moves(), 0U);

@@ -100,7 +100,7 @@ class InterruptTest(HeapCase):
                 os.kill(os.getpid(), signal.SIGINT)
             try:
                 threading.Thread(target=interrupt).start()
-                frame.join(frame, "key").head()
+                frame.with_options(pool_bytes=2**50).join(frame, "key").collect()
             except KeyboardInterrupt:
                 print(frame.count())
             heap.close()
