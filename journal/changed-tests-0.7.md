@@ -70,3 +70,8 @@ A model that wrote none of these changes read each.
 | `BorrowedRoom.IsNotNeededByAPlainWrite*` | [A cause with the same symptom](bugs/large-put-gets-pool-full-with-room-left.md) is forced and fixed. |
 | `StoppedReader.*` | It passed 160 of 160 runs on two busy cores, so the cause is still a guess: another thread or a stream brought every answer. Its first thread now reads on until it stops. |
 | `StoppedHalfOfTheTime.IsReplacedWithinFourSeconds*` | With other seeds it failed 13 times in 40, and after a fix 10 times in 300. Its own seed passes. |
+
+## A journal that was whole by chance
+
+`GroupInDoubt.KeepsTheHeapClosedUntilItsServersReturn` failed once in 132 runs, when an open did not throw `DataLost`. The two servers that were left held every even shard, and so presumably each piece of the journal or its twin. Every key was right afterwards.
+The tests of that fixture now forget seven servers of eight, in place of six.

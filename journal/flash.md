@@ -76,3 +76,11 @@ At 1.50 B in place of 2.48, a server of `sizing.md` needs 60% of its 8.3 TB. Tha
 ## Tests
 
 `farheap-sim --flash`, `farheap-chaos --flash` and `FARHEAP_TEST_SPILLS=1` spill every value, of any size. Requests to flash then fail, give another block's bytes or are held for up to 20 ms, each in 2 to 5% of cases, and a third of the simulator's seeds have a file of only four blocks. Those faults pass when the request is made again. Lasting ones come from the simulator's corruptions, which strike the record, and from `flash_test.cpp`.
+
+## Found by the checked record
+
+Clients' calls were recorded under faults, in 33 runs with 65 million calls, some of them on pools with flash. Nothing was lost, and no answer was wrong.
+
+- A server that ended for its drive once left nothing in its log, since a flush of that log does not wait. It now writes the line itself. No test forces that race.
+- **Open.** That end is meant for 32 failed stretches in a row, and came with only 80 flipped bits in each MiB. `RecordReader::read` counts every failure, but only the first success of each read. By reading, such damage on two drives at once could end both servers of a shard.
+- **Open.** When values that are too large to spill fill `memory`, `PoolFull` said that the pool had used 1,504,858,615 of 786,432,000 bytes.

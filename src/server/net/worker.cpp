@@ -1,10 +1,12 @@
 #include "server/net/worker.hpp"
 
+#include <fmt/core.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstdio>
 #include <cstdlib>
 #include <utility>
 
@@ -32,8 +34,8 @@ constexpr std::size_t kMostNeighbours = 7;
 
 // Its copies would otherwise count as sound, and nobody would replace them.
 [[noreturn]] void end_for_failed_flash() {
-  spdlog::critical("the drive of flash_file has failed, so the server ends: replace the drive");
-  spdlog::default_logger()->flush();
+  // The log's own thread might not write it in time.
+  fmt::print(stderr, "the drive of flash_file has failed, so the server ends: replace the drive\n");
   std::_Exit(EXIT_FAILURE);
 }
 
