@@ -166,5 +166,27 @@ TEST_F(ServerLoss, WithEtcdDownAndEverythingDirtyEveryContainerCanStillBeRead) {
   stage().heal();
 }
 
+// The flush fetches hundreds of entries, to mark the hits that found no room in the outage.
+TEST_F(ServerLoss, AFlushAfterAnOutageGoesOnWhileItsMissesAreAnswered) {
+  start(2);
+  open_with(kKeys, {.timeout = kShortDeadline});
+  auto cache = heap().root<Cache<std::uint32_t, std::string>>("cache", 64 * kMiB);
+  for (std::uint32_t key = 0; key < kKeys.end; ++key) cache.put(key, table().value(key, 1));
+  heap().flush();
+  table().write(kManyKeys, 2);
+  heap().flush();
+  stage().kill(kEtcd);
+  stage().kill(server(0));
+  EXPECT_THROW(table().write({kManyKeys.end, 3 * kManyKeys.end}, 2), Unavailable);
+  for (std::uint32_t key = 0; key < kKeys.end; ++key) {
+    ASSERT_EQ(cache.get(key), table().value(key, 1));
+  }
+  stage().heal();
+  wait_until_whole();
+
+  network().delay(kMe, "server-*", 10ms);
+  EXPECT_NO_THROW(heap().flush());
+}
+
 }  // namespace
 }  // namespace farheap::faults

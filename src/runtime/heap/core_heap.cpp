@@ -486,7 +486,7 @@ void CoreHeap::wait_watching(FunctionRef<bool()> is_done,
         done = done || is_done();
         return done || std::ranges::any_of(watches, &GuardWaits::Watch::is_overdue);
       },
-      nullptr);
+      nullptr, guard_waits);
   if (!done) Barrier::throw_held_up_by_guard();
 }
 
@@ -506,16 +506,23 @@ std::uint64_t CoreHeap::saving_progress() const {
   return outbox_.saved_ticket() + (outbox_.has_failed() ? 0 : session_->stats().upload_progress);
 }
 
-Duration CoreHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog) {
+Duration CoreHeap::wait_patiently(FunctionRef<bool()> ready, Backlog* backlog,
+                                  std::initializer_list<const GuardWaits*> tasks) {
+  // An awaited task may fetch many objects, one by one, before it has anything to save.
+  const auto count_progress = [&] {
+    std::uint64_t count = saving_progress();
+    for (const GuardWaits* task : tasks) count += task->answered_misses();
+    return count;
+  };
   const StalledReaders::Wait for_pool(Scheduler::pins());
   for (Patience left = patience(Clock::now());;) {
-    const std::uint64_t progress = saving_progress();
+    const std::uint64_t progress = count_progress();
     bool done = false;
     wait({.ready = [&] { return (done = ready()) || outbox_.has_failed(); },
           .deadline = left.next_look(),
           .backlog = backlog});
     left.look(Clock::now());
-    if (saving_progress() != progress) left.note_progress();
+    if (count_progress() != progress) left.note_progress();
     if (done) return left.waited();
     check_owned();
     if (outbox_.has_failed()) std::rethrow_exception(outbox_.failure());

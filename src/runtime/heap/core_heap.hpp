@@ -233,7 +233,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options,
                                               std::optional<protocol::HeapId> reads_other_than);
   /// Returns how long the pool had saved nothing by then.
-  Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog);
+  Duration wait_patiently(FunctionRef<bool()> ready, Backlog* backlog,
+                          std::initializer_list<const GuardWaits*> tasks = {});
   HeapCredit::Needs needs_of_credit();
   JournalCredit::Needs needs_of_journal_credit();
   bool save_unguarded();

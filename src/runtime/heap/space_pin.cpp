@@ -501,6 +501,7 @@ ReadPin CoreSpace::pin_copy(std::string_view key, std::string_view value) {
     if (engine_.paces_writes()) pace(0);
   }
   if (is_watched) ObjectWatch::end_miss();
+  if (GuardWaits* shown = pins.guard_waits()) shown->note_answered_miss();
   return sampled(lookup, pinned);
 }
 

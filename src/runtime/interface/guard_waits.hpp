@@ -1,7 +1,8 @@
 // Shows whether one of the library's tasks is held up by a guard or an update of the program's.
 //
-// Whoever waits for such a task goes on for as long as the pool keeps saving. But other threads'
-// saves bring a guard's end no nearer, so a wait for one guard has a timeout of its own.
+// Whoever waits for such a task goes on for as long as the pool keeps saving, or answers the task's
+// misses. But other threads' saves bring a guard's end no nearer, so a wait for one guard has a
+// timeout of its own.
 #pragma once
 
 #include <atomic>
@@ -58,10 +59,13 @@ class GuardWaits {
   };
 
   bool is_held_up() const { return current_ != 0; }
+  void note_answered_miss() { ++answered_misses_; }
+  std::uint64_t answered_misses() const { return answered_misses_; }
 
  private:
   std::uint64_t last_ = 0;
   std::atomic<std::uint64_t> current_{0};
+  std::atomic<std::uint64_t> answered_misses_{0};
 };
 
 }  // namespace farheap::runtime
