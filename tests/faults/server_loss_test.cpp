@@ -164,6 +164,7 @@ TEST_F(ServerLoss, WithEtcdDownAndEverythingDirtyEveryContainerCanStillBeRead) {
     ASSERT_EQ(*node, expected);
   }
   stage().heal();
+  wait_until_whole();  // The heap's last flush has only the short timeout.
 }
 
 // The flush fetches hundreds of entries, to mark the hits that found no room in the outage.
