@@ -75,3 +75,9 @@ A model that wrote none of these changes read each.
 
 `GroupInDoubt.KeepsTheHeapClosedUntilItsServersReturn` failed once in 132 runs, when an open did not throw `DataLost`. The two servers that were left held every even shard, and so presumably each piece of the journal or its twin. Every key was right afterwards.
 The tests of that fixture now forget seven servers of eight, in place of six.
+A second reader agreed, and computed about 1 in 2,500 for that layout. So the cause is an inference.
+
+## A flush that raced the pool's return
+
+`ServerLoss.WithEtcdDownAndEverythingDirtyEveryContainerCanStillBeRead` once ended with an unsaved heap under ThreadSanitizer. By reading, the flush was fetching a cache's entries one by one, and only saves counted as progress. Answered misses now count too, and a new test forces that.
+The old test also let its heap end just after it had launched etcd and a server, so it needed the pool to be back within its timeout of 2 s, which nothing promises. It now waits for the pool first. Its assertions and timeout are the same, and a second reader agreed.
