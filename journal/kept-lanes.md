@@ -56,6 +56,9 @@ A keeper that has stopped outside its lane is easy: others serve the lane. For o
 | **The waiter takes the slot over, as a write does, and asks again** | It has the key, and the rule that makes a late reply harmless is already there. |
 
 Locks show when they were taken, so a waiter restarts a fetch only if a holder is stuck, and never because a server is slow. That, and the limit of three restarts, keep a slow host from causing a storm.
+That was too little for a thread that stays stopped. Passing stalls could use up the three restarts, and a read that was spilled or repeated sits on a link that its own lane does not show.
+Its waiters then timed out, as `StoppedReader` did once under ThreadSanitizer. So a lock that has been held for 100 ms, in any lane, now restarts any awaited fetch of that age, however often, with a pause that grows fourfold.
+`StoppedReaders` forces the first cause. The second was found only by reading.
 The first version still queued new reads on the stuck link, until its inboxes were full and the caller blocked. `StoppedReader` found that.
 
 A thread that stops between claiming a slot and queueing its read still holds up that one object. One that stops with an index bucket locked holds up that bucket.

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <future>
 #include <tuple>
+#include <utility>
+#include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
@@ -65,6 +67,38 @@ INSTANTIATE_TEST_SUITE_P(Misses, StoppedReader,
                          ::testing::Combine(::testing::Values("read.gathered", "read.sending",
                                                               "read.receiving", "fetch.answered"),
                                             ::testing::Values(0, 32)));
+
+using StoppedReaders = SmallHeapTest;
+
+// Each restarts the fetch that the last one is holding up, and stops with it in its turn.
+TEST_F(StoppedReaders, AnObjectComesHoweverManyHaveStoppedWithIt) {
+  heap().root<HashMap<std::uint64_t, std::uint64_t>>("map").put(1, 2);
+  close_heap();
+  const auto map = heap().root<HashMap<std::uint64_t, std::uint64_t>>("map");
+
+  static constinit thread_local std::promise<void>* to_tell = nullptr;
+  std::promise<void> resumed;
+  const PauseAction stop("read.gathered", [is_resumed = resumed.get_future().share()] {
+    if (to_tell == nullptr) return;
+    std::exchange(to_tell, nullptr)->set_value();
+    std::shared_future(is_resumed).wait();
+  });
+  std::vector<std::promise<void>> stopped_or_done(4);
+  std::vector<std::future<void>> readers;
+  const absl::Cleanup resume = [&] { resumed.set_value(); };
+  for (std::promise<void>& each : stopped_or_done) {
+    const std::future<void> told = each.get_future();
+    readers.push_back(std::async(std::launch::async, [&map, &each] {
+      to_tell = &each;
+      const absl::Cleanup tell = [] {
+        if (to_tell != nullptr) std::exchange(to_tell, nullptr)->set_value();
+      };
+      EXPECT_EQ(map.get(1), 2U);
+    }));
+    ASSERT_EQ(told.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  }
+  EXPECT_EQ(map.get(1), 2U);
+}
 
 }  // namespace
 }  // namespace farheap::testing

@@ -76,7 +76,9 @@ void Lane::send_now(Instant now) {
 }
 
 bool Lane::is_held_up(Instant now) const {
-  return any_link(Among::kAll, [&](const Link& link) { return link.is_held_up(now); });
+  bool any = false;  // Each is asked, so that new reads keep away from them all.
+  for_each_link(Among::kAll, [&](const Link& link) { any = link.is_held_up(now) || any; });
+  return any;
 }
 
 int Lane::active_links(Instant now) const {

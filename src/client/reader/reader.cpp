@@ -50,6 +50,10 @@ bool is_worth_flash(const Read& read, const Link* preferred) {
          read.retries.load(std::memory_order_relaxed) >= kRetriesBeforeFlash;
 }
 
+bool is_stopped(const Link& link) {
+  return link.is_known_to_be_held_up() && link.is_held_up(Clock::now() - Reader::kStoppedTime);
+}
+
 // A pseudo-random number from 0 up to 1. A heap's reads that start within about 16 us of each other
 // get the same one, and so still share a packet.
 float random_fraction_at(Instant now, std::uint64_t salt) {
@@ -307,9 +311,9 @@ Link* Reader::other_worker(Copy& copy, const Link* avoid) {
   for (std::size_t channel = 0; channel < copy.links.size(); ++channel) {
     Link* link = copy.links[channel].load(std::memory_order_acquire);
     if (link == nullptr) link = open_link(copy, channel);
-    if (link == nullptr || (link != avoid && !link->is_suspect() && !link->has_bad_path())) {
+    if (link == nullptr) return nullptr;
+    if (link != avoid && !link->is_suspect() && !link->has_bad_path() && !is_stopped(*link))
       return link;
-    }
   }
   return nullptr;
 }
@@ -348,8 +352,8 @@ Link* Reader::choose_private(const Read& read) {
       if (link == nullptr && may_open_private_links_) link = open_private_link(*copy, lane);
     }
   }
-  const bool serves =
-      link != nullptr && !link->is_in_trouble() && !link->has_met_a_queue(read.started);
+  const bool serves = link != nullptr && !link->is_in_trouble() &&
+                      !link->has_met_a_queue(read.started) && !is_stopped(*link);
   return serves ? link : nullptr;
 }
 
@@ -428,6 +432,15 @@ Polled Reader::exchange(std::uint32_t thread_number, Instant now, Pace pace) {
 bool Reader::is_held_up(LaneIndex lane, Instant now) {
   return (is_kept(lane) && kept_.is_held_up(lane, now)) || links_of(lane).is_held_up(now) ||
          (has_spilled(lane, now) && lanes_[kCommonLane].is_held_up(now));
+}
+
+bool Reader::has_stopped_thread(Instant now) {
+  const Instant then = now - kStoppedTime;
+  bool any = false;
+  for (LaneIndex lane = 0; lane < kLanes; ++lane) {
+    any = links_of(lane).is_held_up(then) || (is_kept(lane) && kept_.is_held_up(lane, then)) || any;
+  }
+  return any;
 }
 
 Polled Reader::poll_lane(LaneIndex lane, Instant now, Pace pace) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -23,6 +24,9 @@ namespace farheap::client {
 
 class Reader final : private LinkOwner {
  public:
+  /// Far longer than a busy host keeps a thread from running.
+  static constexpr Duration kStoppedTime = std::chrono::milliseconds(100);
+
   /// A read that is lost is repeated well within `timeout`.
   explicit Reader(ReadSink& sink, Duration timeout = Duration::max());
 
@@ -64,6 +68,9 @@ class Reader final : private LinkOwner {
   bool relieve(Instant now) { return kept_.relieve(now); }
   /// Whether a thread seems to have stopped where this lane's reads cannot get past it.
   bool is_held_up(LaneIndex lane, Instant now);
+  /// The same for any lane, and for `kStoppedTime` or more. It is for reads that old, which may
+  /// have been moved out of their own lane.
+  bool has_stopped_thread(Instant now);
   bool seldom_misses() const { return seldom_misses_.load(std::memory_order_relaxed); }
   bool has_work() const;
 

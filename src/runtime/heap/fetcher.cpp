@@ -21,6 +21,9 @@ constexpr std::size_t kRememberedFailures = 64;
 // It is four times as long for each restart, so that a slow host is not made slower.
 constexpr Duration kAgeToRestart = std::chrono::microseconds(100);
 constexpr Duration kAgeToRestartInBulk = std::chrono::milliseconds(2);
+// After so many, a passing stall is waited out, and only a stopped thread is a cause to restart.
+constexpr int kMostRestartsForStalls = 3;
+constexpr int kMostCountedRestarts = 6;
 
 // Most keys are 8 bytes, like the last one.
 void assign_key(std::string& to, std::string_view key) {
@@ -50,9 +53,12 @@ bool Fetcher::is_being_read(std::uint64_t content) const {
 // Call it with the fetch's slot locked.
 bool Fetcher::is_held_up(const Fetch& fetch, Instant now) {
   const int restarts = fetch.restarts.load(std::memory_order_relaxed);
+  if (restarts == kLeftToRun) return false;
   const Duration age = (fetch.bulk ? kAgeToRestartInBulk : kAgeToRestart) * (1 << 2 * restarts);
-  return restarts < kMostRestarts && now >= fetch.started + age &&
-         reader_.is_held_up(fetch.lane.load(std::memory_order_relaxed), now);
+  if (now < fetch.started + age) return false;
+  return (restarts < kMostRestartsForStalls &&
+          reader_.is_held_up(fetch.lane.load(std::memory_order_relaxed), now)) ||
+         (now >= fetch.started + client::Reader::kStoppedTime && reader_.has_stopped_thread(now));
 }
 
 Index::Slot* Fetcher::find(const Index::Locked& home, const CoreSpace& space,
@@ -184,7 +190,8 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
       if (is_displaced || (earlier->is_for_anyone() && is_held_up(*earlier, now))) {
         if (!is_displaced) {
           start.outcome = Outcome::kRestarted;
-          fetch.restarts.store(earlier->restarts + 1, std::memory_order_relaxed);
+          const int restarts = std::min(earlier->restarts + 1, kMostCountedRestarts);
+          fetch.restarts.store(static_cast<std::uint8_t>(restarts), std::memory_order_relaxed);
         }
         slot->store(content);
         return earlier->end.announce();

@@ -130,8 +130,8 @@ class Fetcher final : private client::ReadSink {
     bool exists;
     std::string_view value;
   };
-  /// A fetch with this many restarts is left to run.
-  static constexpr std::uint8_t kMostRestarts = 3;
+  /// In place of the count of restarts, for a fetch that no stopped reader can hold up.
+  static constexpr std::uint8_t kLeftToRun = UINT8_MAX;
 
   static void prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, const Way& way,
                       Instant now);
@@ -154,7 +154,7 @@ class Fetcher final : private client::ReadSink {
   /// For a fetch that goes on without the reader.
   static void take_over(Fetch& fetch) {
     fetch.retain();
-    fetch.restarts.store(kMostRestarts, std::memory_order_relaxed);
+    fetch.restarts.store(kLeftToRun, std::memory_order_relaxed);
   }
   void keep_until_room(Fetch& fetch, bool exists, std::string_view value, Instant now);
   bool install_kept(Instant now);

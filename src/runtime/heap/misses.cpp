@@ -18,7 +18,6 @@ namespace {
 
 constexpr Duration kWaitForWholeBatch = std::chrono::microseconds(150);
 constexpr Duration kLongestTurnOfTasks = std::chrono::microseconds(16);
-constexpr Duration kLongestWaitToRestart = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -191,7 +190,11 @@ void Misses::await(CoreSpace& space, std::string_view key, std::uint64_t hash, A
     return patience.reset();
   }
   const auto restart = [&](client::LaneIndex lane, Instant at) {
-    return (joins || at != now) && try_restart(space, {key, hash}, access, lane, at);
+    if (!joins && at == now) return false;
+    const bool is_late = patience->waited() + (at - now) >= client::Reader::kStoppedTime;
+    const bool is_held_up =
+        reader_.is_held_up(lane, at) || (is_late && reader_.has_stopped_thread(at));
+    return is_held_up && try_restart(space, {key, hash}, access, lane, at);
   };
   if (Index::is_fetch(content)) wait_for_fetch(hash, content, now, deadline, restart);
   if (fetcher_.failures() != failures_before) fetcher_.throw_if_failed(hash, failures_before);
@@ -219,10 +222,9 @@ void Misses::wait_for_reader(std::uint64_t hash, std::uint64_t content, Instant 
   }
 }
 
-// If `lane` is held up, it starts the fetch again in one of this thread's own.
+// Starts the fetch again, in a lane of this thread's own that is not `lane`.
 bool Misses::try_restart(CoreSpace& space, const Wanted& object, Access access,
                          client::LaneIndex lane, Instant now) {
-  if (!reader_.is_held_up(lane, now)) return false;
   const std::uint32_t thread = Scheduler::pins().thread().thread_number();
   const bool takes_turns = pace_at(now).takes_turns;
   const auto lane_of = takes_turns ? client::kept_lane_of : client::private_lane_of;
@@ -250,7 +252,7 @@ void Misses::wait_for_fetch(std::uint64_t hash, std::uint64_t content, Instant n
   }
   const std::array own{Lookahead::Fetching{hash, &fetch.end, generation, lane}};
   for (Duration step = kWaitForWholeBatch;; step *= 3) {
-    wait_for_all(own, step < kLongestWaitToRestart ? std::min(deadline, now + step) : deadline);
+    wait_for_all(own, std::min(deadline, now + step));
     if (own.front().has_ended()) return;
     now = Clock::now();
     // A waiter polls for itself, so the background thread is needed only once it gives up.
