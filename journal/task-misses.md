@@ -74,3 +74,5 @@ So plain threads hold, and the other two held only in the run on the fastest hos
 | No loading of an inbox ahead of its use | 0 | −2, −1, −3 |
 
 These were a line or two each, and were not committed. What is left is to spare a one-hit object its entry, which gained [6% in pipelines](own-fetches.md). A guard needs an entry to point into, so that was not built.
+
+The variants that were switched each second are in [task-misses.patch](task-misses.patch), which applies to b193faa1. The others are in [two-cores.patch](two-cores.patch).

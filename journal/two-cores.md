@@ -71,3 +71,5 @@ Both rules that rationed upkeep fell off that cliff. Otherwise it wakes 330 time
 - That a core for upkeep protects the queries, as it does on eight cores. Upkeep needs only two fifths of that core, and the rest went on a dearer path for misses.
 - That the background thread's 330 wake-ups a second would matter beside the machine's own stalls.
 - That a gain in slots of 17 ms is a gain. Whatever puts work off must be switched by whole seconds.
+
+The smaller variants are switches in [two-cores.patch](two-cores.patch). It applies to 308a06b5, is racy, and must never ship.

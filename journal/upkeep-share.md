@@ -99,3 +99,5 @@ Before, on a host that was less calm, the first two had 479 and 267. `churn` mak
 | Admitting a third fewer objects | 0.04 of a core | [It costs traffic that shifts](denser-cache.md#what-was-not-kept). |
 
 `all-writes` at 7.5 M/s would save 5 million objects a second. At the 800 ns that each now takes, that is half of the eight cores.
+
+The laboratory, with the variants that lost, is [upkeep-share.patch](upkeep-share.patch). It applies to 764133d8, is racy, and must never ship.
