@@ -84,3 +84,4 @@ Clients' calls were recorded under faults, in 33 runs with 65 million calls, som
 - A server that ended for its drive once left nothing in its log, since a flush of that log does not wait. It now writes the line itself. No test forces that race.
 - **Open.** That end is meant for 32 failed stretches in a row, and came with only 80 flipped bits in each MiB. `RecordReader::read` counts every failure, but only the first success of each read. By reading, such damage on two drives at once could end both servers of a shard.
 - **Open.** When values that are too large to spill fill `memory`, `PoolFull` said that the pool had used 1,504,858,615 of 786,432,000 bytes.
+- **By reading.** The gatherer swaps a shard's copies without asking `may_swap`, so it could prefer a copy that is on flash. That would cost only time.

@@ -92,6 +92,7 @@ TEST_F(Load, AHotServerPassesNoReadsToSecondCopiesOnFlash) {
   start(4);
   open_heaps(100);
   for (ModelServer& each : servers) each.flash = protocol::FlashReport{.memory_bytes = 1};
+  run_for(1s);  // Until every server has said so, as a real one does when it joins.
   heat(1);
   std::map<HeapId, Shard> before;
   for (const HeapId heap : heaps) before[heap] = record(heap).shards[0];
