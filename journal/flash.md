@@ -17,7 +17,7 @@ An object whose value has spilled is a *stub*: its header and key, 32 B with a k
 | How does a reader wait? | `Lane::load` gives an ordinary object, or null. The reader steps back and looks the key up again later. So a reply is encoded by the code that it always was, and `visit_value` checks that it never meets a stub. | A type for loaded objects, which would have touched every caller and test. |
 | Is a stub sound? | Until a read of it fails. That sets a mark, and today's mending does the rest. | |
 | A drive that hangs | After 0.5 to 1 s, readers are sent to the other copy. After 5 s with no write, the server counts as full once its memory is, so its copies move. | Exiting: a stall that two servers share would lose both copies. |
-| A drive that fails | The server exits once 32 stretches in a row have failed. | |
+| A drive that fails | The server exits once 32 stretches in a row have failed for the first time, with no sound read meanwhile. | |
 | How does a program know? | A mark in the IDs of the server's channels. | A mark in the server's ID, which a `data_dir` fixes for good. |
 
 The ledger scales the memory that cannot spill up to the capacity, so `PoolFull` comes in time for values under 64 B too.
@@ -82,6 +82,6 @@ At 1.50 B in place of 2.48, a server of `sizing.md` needs 60% of its 8.3 TB. Tha
 Clients' calls were recorded under faults, in 33 runs with 65 million calls, some of them on pools with flash. Nothing was lost, and no answer was wrong.
 
 - A server that ended for its drive once left nothing in its log, since a flush of that log does not wait. It now writes the line itself. No test forces that race.
-- **Open.** That end is meant for 32 failed stretches in a row, and came with only 80 flipped bits in each MiB. `RecordReader::read` counts every failure, but only the first success of each read. By reading, such damage on two drives at once could end both servers of a shard.
+- That end is meant for 32 failed stretches in a row, and [came with only 80 flipped bits in each MiB](bugs/scattered-damage-ends-a-flash-server.md).
 - **Open.** When values that are too large to spill fill `memory`, `PoolFull` said that the pool had used 1,504,858,615 of 786,432,000 bytes.
 - **By reading.** The gatherer swaps a shard's copies without asking `may_swap`, so it could prefer a copy that is on flash. That would cost only time.

@@ -48,6 +48,17 @@ class Flash : public ReplicaTest {
     const Table& table = *server(1).holdings.find(kHeap)->shard(0).held()->find(kContainer);
     return *table.find(table.hash_of(key), key);
   }
+  Lane& lane() { return server(1).holdings.store().lane(0); }
+  bool has_failed() { return server(1).holdings.store().flash()->has_failed(); }
+  void damage_each(std::size_t step, std::size_t end_key) {
+    for (std::size_t key = 0; key < end_key; key += step)
+      ++server(1).flash->value_of(stored(std::to_string(key)))[100];
+  }
+  /// Asks for every value once, and then lets the reads end.
+  void read_all(Access access) {
+    for (const auto& [key, value] : model_) lane().read_record(stored(key), access);
+    lane().flash()->reader.poll();
+  }
   bool reads_sound(const std::string& key) {
     const auto object =
         first_.ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, key}).object.value();
@@ -133,7 +144,7 @@ TEST_F(Flash, AValueComesBackOnceTheDriveGivesIt) {
   save(0, 10, 256);
   server(1).flash->fails_reads = true;
   for (int i = 0; i < 500; ++i) ASSERT_FALSE(reads_sound("3"));
-  EXPECT_FALSE(server(1).holdings.store().flash()->has_failed());
+  EXPECT_FALSE(has_failed());
   server(1).flash->fails_reads = false;
   run_for(1s);
   expect_all(first_);
@@ -143,7 +154,59 @@ TEST_F(Flash, ADriveThatGivesNothingHasFailed) {
   save(0, 50, 40'000);
   server(1).flash->fails_reads = true;
   for (const auto& [key, value] : model_) EXPECT_FALSE(reads_sound(key));
-  EXPECT_TRUE(server(1).holdings.store().flash()->has_failed());
+  EXPECT_TRUE(has_failed());
+}
+
+TEST_F(Flash, ScatteredDamageIsNoFailedDriveThoughItIsWalkedAgain) {
+  save(0, 1000, 2000);
+  damage_each(10, 1000);
+  for (int round = 0; round < 20; ++round) read_all(Access::kInWalk);
+  EXPECT_EQ(lane().flash()->unreadable_values.get(), 100);
+  EXPECT_FALSE(has_failed());
+}
+
+// They are read again, so their failures all come after the others' answers.
+TEST_F(Flash, NorWhenTheDamagedValuesOfABatchEndLast) {
+  save(0, 200, 15'000);
+  damage_each(3, 200);
+  for (int round = 0; round < 4; ++round) read_all(Access::kAlone);
+  EXPECT_EQ(lane().flash()->unreadable_values.get(), 67);
+  EXPECT_FALSE(has_failed());
+}
+
+TEST_F(Flash, NorWhenOnlyTheDamagedValuesAreAskedForAgain) {
+  save(0, 100, 40'000);
+  damage_each(2, 100);
+  server(2).paused = true;  // So nothing is mended.
+  for (int key = 0; key < 100; ++key) ASSERT_EQ(reads_sound(std::to_string(key)), key % 2 != 0);
+  lane().flash()->reader.forget();
+  for (int key = 0; key < 100; key += 2) ASSERT_FALSE(reads_sound(std::to_string(key)));
+  EXPECT_FALSE(has_failed());
+}
+
+TEST_F(Flash, AValueThatWasReadEarlierDoesNotVouchForTheDrive) {
+  save(0, 50, 40'000);
+  ASSERT_TRUE(reads_sound("0"));
+  server(1).flash->fails_reads = true;
+  for (int key = 1; key < 50; ++key) {
+    ASSERT_FALSE(reads_sound(std::to_string(key)));
+    ASSERT_TRUE(reads_sound("0"));
+  }
+  EXPECT_TRUE(has_failed());
+}
+
+TEST_F(Flash, AWriteThatSucceedsExcusesFailedWritesButNoFailedRead) {
+  FlashSpace& space = lane().flash()->space;
+  for (FlashSpace::Place place = 0; place < 4 * kMiB; place += 64 * kKiB) {
+    space.note_failure(place, /*is_write=*/true);
+    save(0, 1, 256);
+  }
+  EXPECT_FALSE(has_failed());
+  for (FlashSpace::Place place = 0; place < 4 * kMiB; place += 64 * kKiB) {
+    space.note_failure(place, /*is_write=*/false);
+    save(0, 1, 256);
+  }
+  EXPECT_TRUE(has_failed());
 }
 
 TEST_F(Flash, ADriveThatHangsSendsReadersToTheOtherCopyAndHoldsUpNoWrite) {

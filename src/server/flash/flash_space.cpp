@@ -65,12 +65,17 @@ std::uint64_t FlashSpace::room_bytes() const {
   return free_bytes() - std::min<std::uint64_t>(free_bytes(), reserved_blocks() * block_bytes());
 }
 
-void FlashSpace::note_outcome(Place place, bool succeeded) {
-  if (succeeded && !has_failures_.load(std::memory_order_relaxed)) return;
+void FlashSpace::note_success(bool is_write) {
+  if (!has_failures_.load(std::memory_order_relaxed)) return;
   const std::lock_guard lock(mutex_);
-  has_failures_ = !succeeded;
-  if (succeeded) return failed_stretches_.clear();
-  failed_stretches_.insert(place / kFailedStretchBytes);
+  std::erase_if(failed_stretches_, [&](const auto& failed) { return failed.second || !is_write; });
+  has_failures_ = !failed_stretches_.empty();
+}
+
+void FlashSpace::note_failure(Place place, bool is_write) {
+  const std::lock_guard lock(mutex_);
+  has_failures_ = true;
+  failed_stretches_[place / kFailedStretchBytes] = is_write;
   if (failed_stretches_.size() >= kMostFailedStretches) has_failed_ = true;
 }
 

@@ -14,9 +14,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "server/flash/flash_device.hpp"
@@ -83,8 +83,9 @@ class FlashSpace {
   std::uint64_t room_bytes() const;
   void add_stalled_writers(int count) { stalled_writers_ += count; }
 
-  /// A request has ended, after any retries.
-  void note_outcome(Place place, bool succeeded);
+  /// A request has ended, after any retries. A write that succeeds excuses no failed read.
+  void note_success(bool is_write);
+  void note_failure(Place place, bool is_write);
   /// So many places in a row have failed that the copies here can no longer be counted on.
   bool has_failed() const { return has_failed_.load(std::memory_order_relaxed); }
 
@@ -110,7 +111,7 @@ class FlashSpace {
   std::atomic<bool> has_failed_{false};
   std::mutex mutex_;
   std::vector<std::uint32_t> free_;
-  std::set<std::uint64_t> failed_stretches_;
+  std::map<std::uint64_t, bool> failed_stretches_;  // Whether it was a write that failed.
 };
 
 }  // namespace farheap::server

@@ -14,7 +14,8 @@ constexpr Duration kLongestFlashRead = std::chrono::milliseconds(500);
 RecordReader::RecordReader(FlashSpace& space)
     : space_(space), queue_(space.options().device->open_queue()) {}
 
-RecordReader::Result RecordReader::read(const RecordName& name, Access access) {
+RecordReader::Result RecordReader::read(const RecordName& name, Access access,
+                                        bool has_failed_before) {
   Read* read = find(name, access);
   if (read == nullptr || read->state == State::kUnderWay) return {};
   const bool is_first_use = !std::exchange(read->is_used, true);
@@ -28,10 +29,17 @@ RecordReader::Result RecordReader::read(const RecordName& name, Access access) {
     start(*read);
     return {};
   }
-  if (is_first_use || !value) space_.note_outcome(name.place, value.has_value());
   if (!value) {
+    // A failed read is made again, so it ends after the sound ones that began with it.
+    if (!has_failed_before && read->sound_reads_before == sound_reads_)
+      space_.note_failure(name.place, /*is_write=*/false);
     failed_ranges_.insert(read->range);
     return {Status::kUnreadable};
+  }
+  // Bytes that linger in the ring say nothing of the drive as it is now.
+  if (!std::exchange(read->is_sound, true)) {
+    ++sound_reads_;
+    space_.note_success(/*is_write=*/false);
   }
   const std::uint64_t next = read->range.first + kWalkReadBytes;
   // Reading ahead must not push out the bytes that are being returned.
@@ -75,7 +83,7 @@ RecordReader::Read* RecordReader::find_or_start(Range range, Access access) {
     position += kBufferBytes - (position % kBufferBytes);
   if (!make_room(position + bytes)) return nullptr;
   next_position_ = position + bytes;
-  Read& read = recent_.emplace_back(Read{next_tag_++, range, block_use, position});
+  Read& read = recent_.emplace_back(Read{next_tag_++, range, block_use, position, sound_reads_});
   by_range_[range] = &read;
   start(read);
   return &read;

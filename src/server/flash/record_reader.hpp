@@ -32,8 +32,9 @@ class RecordReader {
 
   explicit RecordReader(FlashSpace& space);
 
-  /// The record must be held throughout the call.
-  Result read(const RecordName& name, Access access);
+  /// The record must be held throughout the call. A failure counts against the drive only if it is
+  /// the record's first, and no read has given a sound record since this one began.
+  Result read(const RecordName& name, Access access, bool has_failed_before);
   /// Only starts to. False if too much is under way.
   bool prefetch(const RecordName& name, Access access) { return find(name, access) != nullptr; }
 
@@ -63,9 +64,11 @@ class RecordReader {
     Range range;
     std::uint64_t block_use = 0;
     std::uint64_t position = 0;  // In the ring, counted from the first lap.
+    std::uint64_t sound_reads_before = 0;
     State state = State::kUnderWay;
     std::uint8_t attempts = 0;
     bool is_used = false;
+    bool is_sound = false;  // It has given a sound record.
   };
 
   Read* find(const RecordName& name, Access access);
@@ -87,6 +90,7 @@ class RecordReader {
   std::size_t under_way_ = 0;
   std::size_t bytes_under_way_ = 0;
   std::uint64_t progress_ = 0;
+  std::uint64_t sound_reads_ = 0;
   /// Every read before `watched_tag_` was under way, or had ended, at that time.
   Instant watched_since_;
   std::uint64_t watched_tag_ = 0;

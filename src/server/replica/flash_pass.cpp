@@ -139,7 +139,11 @@ bool FlashPass::publish() {
   const std::optional<RecordWriter::Ended> batch = flash_.writer.ended();
   if (!batch) return false;
   const std::size_t count = std::min(batch->records - published_of_batch_, kPublishedPerStep);
-  if (!batch->succeeded) flash_.space.note_outcome(moves_.front().to.place, false);
+  if (batch->succeeded) {
+    flash_.space.note_success(/*is_write=*/true);
+  } else {
+    flash_.space.note_failure(moves_.front().to.place, /*is_write=*/true);
+  }
   const Source* source = nullptr;
   Table* table = nullptr;
   std::array<Lookup, kPublishedPerStep> lookups;

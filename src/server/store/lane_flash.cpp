@@ -14,7 +14,7 @@ constexpr std::size_t kMostLoadedBytes = std::size_t{2} << 20;
 RecordReader::Result Lane::read_record(const Object& stub, Access access) {
   const std::optional<RecordName> name = stub.record();
   if (!name) return {RecordReader::Status::kUnreadable};
-  const RecordReader::Result result = flash_->reader.read(*name, access);
+  const RecordReader::Result result = flash_->reader.read(*name, access, stub.is_unreadable());
   if (result.status == RecordReader::Status::kAwaited) return result;
   const bool succeeded = result.status == RecordReader::Status::kLoaded;
   if (!succeeded && !stub.is_unreadable()) flash_->unreadable_values.add(1);
