@@ -1,4 +1,4 @@
-// Telling which of two servers at one address is the living one.
+// What the roster makes of heartbeats, and which of two servers at one address is the living one.
 #include "coordinator/state/roster.hpp"
 
 #include <gtest/gtest.h>
@@ -97,6 +97,26 @@ TEST_F(SharedAddress, ALateJoinAndARefusalTogetherProveNoDeath) {
   EXPECT_FALSE(dead(kSuccessor));
   run_for(2s, {kSuccessor});
   EXPECT_TRUE(dead(kDead));
+}
+
+// A rate that only faded would have `farheap status` promise days for a repair that is waiting.
+TEST(RepairRate, EndsOnceAServerHasCopiedNothingForASecond) {
+  const Policy policy;
+  Actions actions;
+  Instant now = Instant{} + 1h;
+  Roster roster(policy, actions, now);
+  Server& server = roster.join(1, {.server = 1, .address = "host:1"}, now);
+  const auto beat = [&](std::uint64_t repaired_bytes) {
+    protocol::Heartbeat heartbeat;
+    heartbeat.repaired_bytes = repaired_bytes;
+    roster.heartbeat(server, heartbeat, now += 250ms);
+    return server.rates.repaired_bytes_per_s;
+  };
+  beat(0);
+  EXPECT_GT(beat(1'000'000), 0);
+  for (int i = 0; i < 3; ++i) EXPECT_GT(beat(1'000'000), 0);
+  EXPECT_EQ(beat(1'000'000), 0);
+  EXPECT_GT(beat(2'000'000), 0);
 }
 
 }  // namespace

@@ -131,6 +131,8 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
     blend(rates.reads_per_s, last.objects_read, heartbeat.objects_read, elapsed_s);
     blend(rates.writes_per_s, last.objects_written, heartbeat.objects_written, elapsed_s);
     blend(rates.repaired_bytes_per_s, last.repaired_bytes, heartbeat.repaired_bytes, elapsed_s);
+    if (heartbeat.repaired_bytes > last.repaired_bytes) rates.repaired_at = now;
+    if (now - rates.repaired_at >= 1s) rates.repaired_bytes_per_s = 0;
     rates.busy_share +=
         std::min(2 * elapsed_s, 1.0) * ((heartbeat.busy_percent / 100.0) - rates.busy_share);
   } else {

@@ -75,7 +75,8 @@ struct Assignment {
 struct Rates {
   double reads_per_s = 0;
   double writes_per_s = 0;
-  double repaired_bytes_per_s = 0;
+  double repaired_bytes_per_s = 0;  // Zero once it has copied nothing for a second.
+  Instant repaired_at;
   double busy_share = 0;  // Of its workers' time, over about the last two heartbeats.
 };
 
