@@ -239,7 +239,7 @@ class Program {
     add_duration(node, "--restart-wait", policy.restart_wait,
                  "How long repairs wait for a stopped server that has a disk");
     add_duration(node, "--owner-timeout", policy.owner_timeout,
-                 "Silence before a heap can be reopened");
+                 "How long a heap's owner goes unheard before it counts as silent");
     node.add_option("--rebalance", policy.rebalance, "Whether to even out the servers")
         ->default_str("true");
     node.add_option("--hot-percent", policy.hot_percent, "How busy a server is before reads move")
