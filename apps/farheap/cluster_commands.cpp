@@ -1,5 +1,5 @@
-// `cluster up` and `cluster down`. One keeper process owns the pool and holds a lock on a file in
-// its folder. The lock says who the keeper is, so a stale process ID can never be signalled.
+// `cluster up` and `cluster down`. One supervisor process owns the pool and holds a lock on a file
+// in its folder. The lock says who the supervisor is, so a stale process ID can never be signalled.
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -91,10 +91,10 @@ int cluster_up(cluster::ClusterOptions options, bool foreground) {
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot make a pipe");
   const FileDescriptor ready(ends[0]);
   FileDescriptor teller(ends[1]);
-  const pid_t keeper = fork();
-  if (keeper < 0) throw_errno("cannot start a process");
+  const pid_t supervisor = fork();
+  if (supervisor < 0) throw_errno("cannot start a process");
   char byte = 0;
-  if (keeper == 0) {
+  if (supervisor == 0) {
     return keep_pool(options, [&] {
       leave_terminal();
       if (write(teller.get(), &byte, 1) != 1) throw_errno("cannot say that the pool is up");
@@ -102,7 +102,7 @@ int cluster_up(cluster::ClusterOptions options, bool foreground) {
   }
   teller.reset();
   if (read(ready.get(), &byte, 1) == 1) return kExitOk;
-  waitpid(keeper, nullptr, 0);  // It has said what went wrong.
+  waitpid(supervisor, nullptr, 0);  // It has said what went wrong.
   return kExitFailed;
 }
 
@@ -110,9 +110,9 @@ int cluster_down(const fs::path& folder, bool erase) {
   const bool has_disks = cluster::holds_kept_pool(folder);
   const FileDescriptor lock_file(open((folder / kLockFile).c_str(), O_RDWR | O_CLOEXEC));
   if (!lock_file) throw_errno(fmt::format("there is no pool to stop in {}", folder.string()));
-  if (const std::optional<pid_t> keeper = holder_of(lock_file)) {
-    if (*keeper <= 0) throw Error("the pool runs in another container; stop it from there");
-    if (kill(*keeper, SIGTERM) != 0) throw_errno("cannot stop the pool");
+  if (const std::optional<pid_t> supervisor = holder_of(lock_file)) {
+    if (*supervisor <= 0) throw Error("the pool runs in another container; stop it from there");
+    if (kill(*supervisor, SIGTERM) != 0) throw_errno("cannot stop the pool");
     while (holder_of(lock_file)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
   } else if (!has_disks) {
     // Left by a machine that lost power.

@@ -25,7 +25,7 @@ constexpr Duration kPauseInLine = std::chrono::milliseconds(20);
 
 }  // namespace
 
-// A server holds the pieces of its own shards, and may get every twin and every share. A heap on
+// A server holds the pieces of its own shards, and may get every spare and every share. A heap on
 // one pair of servers writes only shares, which take the place of the pieces.
 std::uint64_t CreditBook::journal_bytes_on(const Account& account,
                                            const JournalFootprint& journal) const {

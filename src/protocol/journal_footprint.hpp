@@ -10,7 +10,7 @@ namespace farheap::protocol {
 inline constexpr ContainerId kJournalContainer = 5;
 
 struct JournalFootprint {
-  /// Of each of its three copies: the pieces, their twins and the shards' shares.
+  /// Of each of its three copies: the pieces, their spares and the shards' shares.
   std::uint64_t copy_bytes = 0;
   std::uint64_t piece_bytes = 0;
   /// Of a share that is empty.

@@ -69,11 +69,12 @@ TEST_F(ClusterCommand, APoolWithDisksStartsAgainAfterAKillOrADown) {
   EXPECT_THAT(in_folder(R"("$farheap" cluster down)").output, HasSubstr("Its heaps stay"));
 
   fs::remove(folder / "pool");
-  cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
-                                {},
-                                scratch.path() / "log"});
+  cluster::ChildProcess supervisor(
+      {farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
+       {},
+       scratch.path() / "log"});
   ASSERT_TRUE(eventually([&] { return fs::exists(folder / "pool"); }));
-  keeper.kill();
+  supervisor.kill();
   ASSERT_TRUE(eventually([&] { return processes_in(folder) == 0; }));
 
   const Outcome again = in_folder(R"("$farheap" cluster up --disk)");
@@ -127,23 +128,25 @@ TEST_F(ClusterCommand, DownFromAnotherPidNamespaceIsRefused) {
 }
 
 TEST_F(ClusterCommand, KillingThePoolsParentLeavesNothingBehind) {
-  cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
-                                {},
-                                scratch.path() / "log"});
+  cluster::ChildProcess supervisor(
+      {farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
+       {},
+       scratch.path() / "log"});
   ASSERT_TRUE(eventually([&] { return fs::exists(folder / "pool"); }));
   EXPECT_GE(processes_in(folder), 5U);
-  keeper.kill();
+  supervisor.kill();
   EXPECT_TRUE(eventually([&] { return !fs::exists(folder) && processes_in(folder) == 0; }));
 }
 
 TEST_F(ClusterCommand, AKilledPoolsJanitorSparesTheNextFolderOfThatName) {
-  cluster::ChildProcess keeper({farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
-                                {},
-                                scratch.path() / "log"});
+  cluster::ChildProcess supervisor(
+      {farheap_with({"cluster", "up", "--foreground", "--folder", folder}),
+       {},
+       scratch.path() / "log"});
   ASSERT_TRUE(eventually([&] { return fs::exists(folder / "pool"); }));
   fs::rename(folder, scratch.path() / "old");
   fs::create_directories(folder / "next");
-  keeper.kill();
+  supervisor.kill();
   ASSERT_TRUE(eventually([&] { return processes_in(folder) == 0; }));
   EXPECT_TRUE(fs::exists(folder / "next"));
   EXPECT_FALSE(fs::exists(scratch.path() / "old"));

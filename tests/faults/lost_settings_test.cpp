@@ -40,7 +40,7 @@ class LostSettings : public LostShardsTest {
   }
 
   /// As a crash does that comes before any copy is sent.
-  static void leave_journal(const Heap& heap, std::string_view value, bool with_twins = false) {
+  static void leave_journal(const Heap& heap, std::string_view value, bool with_spares = false) {
     runtime::OpenHeap& open = inside(heap);
     open.catalog().allow_format_3_records();
     client::WriteBatch copies(open.id(), open.shard_count());
@@ -52,13 +52,13 @@ class LostSettings : public LostShardsTest {
       open.session().write(std::move(batch), saved.callback());
       saved.take();
     };
-    const auto twin_of = [&](auto shard) { return open.lost_shards().furthest_from(shard); };
+    const auto spare_of = [&](auto shard) { return open.lost_shards().furthest_from(shard); };
     runtime::GroupJournal journal(open.id(), open.shard_count(),
                                   open.session().succession().own_epoch,
-                                  with_twins ? runtime::GroupJournal::Detours{.twin_of = twin_of}
-                                             : runtime::GroupJournal::Detours{});
+                                  with_spares ? runtime::GroupJournal::Detours{.spare_of = spare_of}
+                                              : runtime::GroupJournal::Detours{});
     save(journal.write(runs));
-    if (with_twins) save(journal.write_shares(runs));
+    if (with_spares) save(journal.write_shares(runs));
   }
 
  private:
@@ -299,7 +299,7 @@ TEST_F(LostSettings, AJournalThatComesBackUndoesNoLaterWrite) {
 TEST_F(LostSettings, AJournalUndoesNoWriteOfAnEarlierRelease) {
   std::vector<Heap> heaps;
   for (std::size_t number = 0; number < kHeaps; ++number) {
-    leave_journal(heaps.emplace_back(open_numbered(number)), "journaled", /*with_twins=*/true);
+    leave_journal(heaps.emplace_back(open_numbered(number)), "journaled", /*with_spares=*/true);
     heaps.back().flush();
   }
   lose_shards();

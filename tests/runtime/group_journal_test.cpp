@@ -34,7 +34,7 @@ struct Restart {
 Restart restart_without(const Shards& lost, std::uint32_t written = kShards,
                         std::uint64_t kept_since = 1, std::uint64_t last_move = kWrittenAt,
                         const GroupJournal::Detours& detours = {
-                            .twin_of = [](auto shard) { return shard ^ 1U; }}) {
+                            .spare_of = [](auto shard) { return shard ^ 1U; }}) {
   client::WriteBatch copies(kHeap, kShards);
   for (int number = 0; number < kKeys; ++number) {
     const std::string key = std::to_string(number);
@@ -78,12 +78,12 @@ Shards finished_without(const Shards& lost, std::uint64_t kept_since = 1,
   return restart_without(lost, kShards, kept_since, last_move).finished;
 }
 
-TEST(GroupJournalTest, EitherTwinOfEachPieceWillDo) {
+TEST(GroupJournalTest, EitherSpareOfEachPieceWillDo) {
   EXPECT_EQ(finished_without({0, 2}).size(), kShards);
   EXPECT_EQ(finished_without({1, 3}).size(), kShards);
 }
 
-TEST(GroupJournalTest, TheSoundShardsAreFinishedThoughAPieceIsLostWithItsTwin) {
+TEST(GroupJournalTest, TheSoundShardsAreFinishedThoughAPieceIsLostWithItsSpare) {
   EXPECT_EQ(finished_without({0, 1}), (Shards{2, 3}));
   EXPECT_EQ(finished_without({0, 1, 2}), Shards{3});
 }
@@ -126,7 +126,7 @@ TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsRoomOnOneCopy) {
   client::WriteBatch copies(kHeap, kShards);
   copies.put(0, 1, "key", std::string(10'000, 'v'), 0);
   const std::vector<client::RecordRun> runs = copies.take_runs();
-  GroupJournal journal(kHeap, kShards, kOwner, {.twin_of = [](auto) { return std::nullopt; }});
+  GroupJournal journal(kHeap, kShards, kOwner, {.spare_of = [](auto) { return std::nullopt; }});
   std::size_t bytes = 0;
   for (const client::RecordRun& run : journal.write(runs).take_runs()) bytes += run.bytes;
   EXPECT_LT(bytes, 10'000 + (100 * kShards));
@@ -135,7 +135,7 @@ TEST(GroupJournalTest, AHeapOnOnePairOfServersSpendsRoomOnOneCopy) {
 
 // The shards may have spread over more servers since the crash.
 TEST(GroupJournalTest, AGroupFromOnePairOfServersIsFinishedInTheSoundShards) {
-  const GroupJournal::Detours one_pair{.twin_of = [](auto) { return std::nullopt; }};
+  const GroupJournal::Detours one_pair{.spare_of = [](auto) { return std::nullopt; }};
   const Restart restart = restart_without({1}, kShards, 1, kWrittenAt, one_pair);
   EXPECT_EQ(restart.finished, (Shards{0, 2, 3}));
   EXPECT_EQ(restart.in_doubt, Shards{1});
@@ -154,7 +154,7 @@ TEST(GroupJournalTest, TheEmptySharesOfRelease06PutEveryLostShardInDoubt) {
             std::vector<protocol::ShardIndex>{1});
 }
 
-TEST(GroupJournalTest, LostShardsAreInDoubtOnlyIfAPieceIsLostWithItsTwin) {
+TEST(GroupJournalTest, LostShardsAreInDoubtOnlyIfAPieceIsLostWithItsSpare) {
   EXPECT_EQ(restart_without({0, 1}).in_doubt, (Shards{0, 1}));
   EXPECT_EQ(restart_without({0, 2}).in_doubt, Shards{});
   EXPECT_EQ(restart_without({2, 3}, /*written=*/2).in_doubt, Shards{});

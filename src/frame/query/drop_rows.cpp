@@ -179,7 +179,7 @@ void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOp
   const FrameState::Turn turn(*state);
   Header header;
   Source now = snapshot_table(space, &header);
-  now.keeper.reset();  // The turn keeps the rows.
+  now.row_hold.reset();  // The turn keeps the rows.
   const std::uint64_t end = now.dropped.rows + now.extent.rows;
   if (row > end) {
     throw InvalidArgument(

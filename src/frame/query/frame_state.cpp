@@ -54,15 +54,15 @@ void FrameState::before_removal() {
 
 std::shared_ptr<const void> FrameState::keep_rows() {
   const std::scoped_lock lock(mutex_);
-  std::shared_ptr<const void> keeper = keeper_.lock();
-  if (!keeper) keeper_ = keeper = std::make_shared<char>();
-  return keeper;
+  std::shared_ptr<const void> row_hold = row_hold_.lock();
+  if (!row_hold) row_hold_ = row_hold = std::make_shared<char>();
+  return row_hold;
 }
 
 void FrameState::note_drop(Dropped before, Dropped after) {
   const std::scoped_lock lock(mutex_);
   drops_.push_back(
-      {std::exchange(keeper_, {}), before.groups, std::move(before), std::move(after)});
+      {std::exchange(row_hold_, {}), before.groups, std::move(before), std::move(after)});
   unwrap(space()).wake_attachment();
 }
 
@@ -76,7 +76,7 @@ void FrameState::before_flush() {
 // In order, since an older query reads the rows of every later drop too.
 bool FrameState::free_unkept_rows(std::uint64_t most_groups) {
   std::unique_lock lock(mutex_);
-  while (!drops_.empty() && drops_.front().keeper.expired()) {
+  while (!drops_.empty() && drops_.front().row_hold.expired()) {
     Drop drop = std::move(drops_.front());
     drops_.pop_front();
     lock.unlock();

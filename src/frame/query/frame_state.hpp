@@ -64,7 +64,7 @@ class FrameState final : public SpaceAttachment {
 
  private:
   struct Drop {
-    std::weak_ptr<const void> keeper;
+    std::weak_ptr<const void> row_hold;
     std::uint64_t next_group = 0;
     Dropped before;
     Dropped after;
@@ -77,7 +77,7 @@ class FrameState final : public SpaceAttachment {
   /// It is never held while waiting.
   std::mutex mutex_;
   std::vector<std::weak_ptr<FrameReader>> readers_;
-  std::weak_ptr<const void> keeper_;
+  std::weak_ptr<const void> row_hold_;
   std::deque<Drop> drops_;
 };
 

@@ -82,7 +82,7 @@ struct Source {
   /// The extent leaves these out, and row numbers count them.
   Dropped dropped;
   /// Keeps a frame's objects in the pool, whatever is dropped later.
-  std::shared_ptr<const void> keeper;
+  std::shared_ptr<const void> row_hold;
   /// Set for a vector: whether chunks may since have lost elements that the extent counts.
   std::function<bool()> has_shrunk;
   /// Set while a map is being joined to a map.

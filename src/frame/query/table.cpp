@@ -156,7 +156,7 @@ Schema read_schema(const ObjectSpace& space) {
 }
 
 Source snapshot_table(const ObjectSpace& space, Header* header) {
-  std::shared_ptr<const void> keeper = FrameState::for_reader(space)->keep_rows();
+  std::shared_ptr<const void> row_hold = FrameState::for_reader(space)->keep_rows();
   const ReadPin pin = space.read(kHeaderKey);
   if (!pin) return {.space = space};
   protocol::WireReader input(pin.bytes());
@@ -164,7 +164,7 @@ Source snapshot_table(const ObjectSpace& space, Header* header) {
   Source source{.space = space,
                 .schema = parsed.schema(),
                 .extent = parsed.stored,
-                .keeper = std::move(keeper)};
+                .row_hold = std::move(row_hold)};
   source.extent.rows += parsed.tail_rows;
   source.extent.decoded_bytes += parsed.tail_decoded_bytes;
   while (!input.rest().empty()) {

@@ -138,9 +138,9 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
   ++journals_;
   has_shares_ = false;
   const auto has_others = [this](const auto& run) {
-    return detours_.twin_of(run.shard).has_value();
+    return detours_.spare_of(run.shard).has_value();
   };
-  if (detours_.twin_of && std::ranges::none_of(runs, has_others)) return write_shares(runs);
+  if (detours_.spare_of && std::ranges::none_of(runs, has_others)) return write_shares(runs);
 
   client::WriteBatch batch(heap_, shard_count_);
   batch.is_meant_for_lost_shards = true;  // It would be written again.
@@ -160,9 +160,9 @@ client::WriteBatch GroupJournal::write(std::span<const client::RecordRun> runs) 
     std::uint32_t step = 0;
     while (step + 1 < shard_count_ && avoids((own_shard + step) % shard_count_)) ++step;
     put_piece(step);
-    const auto twin =
-        detours_.twin_of ? detours_.twin_of((own_shard + step) % shard_count_) : std::nullopt;
-    if (twin && !avoids(*twin)) put_piece((*twin + shard_count_ - own_shard) % shard_count_);
+    const auto spare =
+        detours_.spare_of ? detours_.spare_of((own_shard + step) % shard_count_) : std::nullopt;
+    if (spare && !avoids(*spare)) put_piece((*spare + shard_count_ - own_shard) % shard_count_);
   });
   return batch;
 }

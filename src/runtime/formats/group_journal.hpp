@@ -5,7 +5,7 @@
 // restart finds all of it, nothing in the pool is newer, and writing the copies again is right. If
 // it finds only a part, either none of the copies was sent or all were saved.
 //
-// Each piece has a twin on other servers, so that it outlasts the loss of its shard.
+// Each piece has a spare on other servers, so that it outlasts the loss of its shard.
 // A piece whose own key lies in a lost shard takes a detour to a sound one. A lost shard may come
 // back, so an owner that could not look in one must `cancel_all` before it saves anything.
 //
@@ -15,8 +15,8 @@
 // has opened the heap. Nor do those, if a shard may have been lost since they were written, and
 // hidden them from it.
 //
-// A heap on one pair of servers has no place for twins, and room for only one copy of a journal. It
-// writes the shares alone, since its shards may spread before the next owner comes.
+// A heap on one pair of servers has no place for spares, and room for only one copy of a journal.
+// It writes the shares alone, since its shards may spread before the next owner comes.
 #pragma once
 
 #include <cstdint>
@@ -46,8 +46,8 @@ class GroupJournal {
   struct Detours {
     /// It must be false for some shard.
     std::function<bool(protocol::ShardIndex)> avoids;
-    /// Where the twin of a piece in that shard goes, if anywhere.
-    std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> twin_of;
+    /// Where the spare of a piece in that shard goes, if anywhere.
+    std::function<std::optional<protocol::ShardIndex>(protocol::ShardIndex)> spare_of;
   };
 
   /// `owner` is the epoch of the one that writes, and `record_epoch` gives that of its present

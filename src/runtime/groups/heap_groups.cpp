@@ -129,7 +129,7 @@ void HeapGroups::start() {
   const GroupJournal::Detours detours{
       .avoids = [&lost = heap_.lost_shards()](
                     auto shard) { return lost.leave_a_choice() && lost.contains(shard); },
-      .twin_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
+      .spare_of = [&lost = heap_.lost_shards()](auto shard) { return lost.furthest_from(shard); }};
   const client::HeapSession& session = heap_.session();
   heap_.allow_groups(GroupJournal(heap_.id(), heap_.shard_count(), session.succession().own_epoch,
                                   detours, [&session] { return session.record_epoch(); }));
