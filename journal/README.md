@@ -1,7 +1,7 @@
 # The design journal
 
 Each entry is one decision: the problem, the options with their numbers, what failed, and why one was chosen. Figures are those of the entry's time.
-[The manual](../docs/README.md) describes the present, and [bugs/](bugs/) has a file for each bug.
+[The manual](../docs/README.md) describes the present. [bugs/](bugs/) has a file for each bug, named after what went wrong. Patches and probes are linked from their entries.
 
 ## What to measure
 
@@ -206,7 +206,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How is a live heap looked into? | [inspection](inspection.md) |
 | How do many processes read one heap? | [published-heaps](published-heaps.md) |
 | Why are releases up to 0.3 refused? | [old-releases](old-releases.md) |
-| What left the manual, and where did it go? | [halving-the-manual](halving-the-manual.md), with [mechanisms/](mechanisms/), [methods/](methods/) and [figures/](figures/) |
+| What left the manual, and where did it go? | [halving-the-manual](halving-the-manual.md) |
+| Can a newcomer port a program and replace a server from the manual alone? | [newcomers-trial](newcomers-trial.md) |
 | What does the comparison with other systems rest on? | [alternatives](alternatives.md) |
 | What do shared objects, host names and CPU quotas need? | [deployments](deployments.md) |
 
@@ -225,5 +226,14 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Do the bug scripts hold after those rules? | [scripts-after-the-rules](scripts-after-the-rules.md) |
 | Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
-| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) |
+| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) with [its records](release-check-0.6-records.md) and [scripts](release-check-0.6-scripts.md) |
 | What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |
+
+## Details that left the manual
+
+| Subject | Entries |
+|---|---|
+| How the library works | [The runtime](mechanisms/runtime.md), [single calls](mechanisms/calls.md), [their rare cases](mechanisms/rare-cases.md) |
+| How the pool works | [The data protocol](mechanisms/data-protocol.md), [the server](mechanisms/server.md), [the coordinator](mechanisms/coordinator.md), [catching up](mechanisms/catching-up.md), [restarts](mechanisms/restarts.md), [keys and links](mechanisms/security.md) |
+| How it is measured and tested | [Benchmarks](methods/benchmarks.md), [chaos runs](methods/chaos.md), [the pool's simulator](methods/simulator.md), [the program simulator](methods/program-simulator.md), [hazards](methods/hazards.md), [each promise's tests](methods/promises.md), [CI](methods/ci.md) |
+| Older figures | [The main job](figures/main-job.md), [single calls](figures/calls.md), [the pool](figures/pool.md), [features](figures/features.md), [sizing](figures/sizing.md) |

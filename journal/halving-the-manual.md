@@ -63,6 +63,34 @@ The reading also found these faults:
 - The concepts said that only one process can open a heap, with no word of published ones.
 - A "version" was a release, a published heap or a write's number, and a "copy" was a shard's or a clone. Releases and clones now have their own names. "Twin", "segment", "mark" and "keeper" still have two meanings or more in the internals, as they do in the code.
 
+## The third cut
+
+After [its trial](newcomers-trial.md), a model read the whole manual again as an editor. The earlier cuts had left passages that had to be read twice: table cells of five sentences, and paragraphs that were lists of exceptions. Writing those out, and mending the trial's stumbles, took more words. So more subjects went, and the count fell from 49,409 to about 48,950.
+
+| What was hard to read | What it is now |
+|---|---|
+| Lost, damaged and old disks under one heading; stopping a whole pool in two places | A section for each |
+| `heap accept-loss`, `server drain`, `server forget` and the status's words, in table cells | Paragraphs and lists |
+| What a migration forbids, pointers between heaps, a query's room, and exports with lost shards | The same |
+| Notes on releases 0.2 to 0.6, among the rules of a dozen pages | The steps are on the page about upgrading. The formats' numbers are in the heap's format. |
+
+| What went | Where it is |
+|---|---|
+| Each operator's call, with its JSON | [The coordinator](mechanisms/coordinator.md#operators-calls) |
+| About thirty rare cases of single calls and commands | [Rare cases](mechanisms/rare-cases.md). The manual keeps the rule that covers them. |
+| Second statements of a figure | Links to the first |
+
+Four words had two meanings or more.
+
+| Word | In the manual it now means only | Its other senses are now |
+|---|---|---|
+| Twin | A shard's other copy | A *spare*, of a journal's piece or an undo copy's block |
+| Segment | A piece of local memory | A *log file*, and a *stretch* of a cache's line |
+| Mark | The record that an object's owners are changing | A *sync file*, and a *mirror list* |
+| Keeper | Nothing | An owner that *keeps mirrors* |
+
+"Journal" had two as well, so the manual calls this one the *design journal*. In the code, only local names changed: the journal's spares, a frame's `row_hold`, and the supervisor of `cluster up`. The others are in a public header, in stored keys and file names, or all over the runtime and the protocol. [The page of terms](../docs/internals/terms.md) lists them.
+
 ## The installed manual
 
 Its links were written for the source tree. Installing the journal and tests too would have mended them, but put a thousand files into the package. Instead `cmake/relink_manual.cmake` points each link at the installed file, or replaces it with the file's name in the source. The same check as the repository's then runs on the installation.

@@ -392,3 +392,37 @@ to try again or to try another coordinator.
 | Has a heap that etcd lacks, or that has two histories | Stays until `heap adopt` or `heap remove`. A drain waits too. |
 | Has no other complete copy of some shard, or only one that is unchecked, damaged or unreachable, or has no leader | Stays. Even one that holds nothing waits for a leader, since it may have been given a new heap. |
 | [Refuses it](../../docs/operating/operations.md#what-belongs-to-another-pool), or cannot hear it because its disk is full | Ends after 10 s, unless it has heaps and no disk |
+
+## Operators' calls
+
+These are the calls of release 0.7.0, which `src/coordinator/operator/` answers. A `heap` is a name within `tenant`, or an ID. A `server` is an address or an ID.
+
+A heap's name that is not UTF-8 also travels in hexadecimal, under its key with `_hex` added.
+
+A call is repeated until it has an answer, so a command that changes something first looks up the ID, and sends that. An `id`
+overrides `heap`, and is never taken for a name. With `confirmed`, an answer waits until the servers have vouched for etcd, as
+`heap.remove`, `heap.finish_import` and the start of a drain always do.
+
+| Call | Arguments | Answer |
+|---|---|---|
+| `ping` | | Nothing |
+| `status` | | The pool, its servers, its tenants and its busiest heaps. `standstill` is null, or says whom the leader is waiting for. `awaits_init` and `awaits_recovery` say whether it needs `pool.init` or `pool.recover`, and `disputed_heaps` how many need `heap.adopt`. `sealed_heaps` has the `tenant` and `name` of each heap that never opens again, which leaves `healthy` true. `refused` has a sentence for each server that is turned away. |
+| `pool.init` | | The number of `heaps`, once the pool is at no standstill |
+| `pool.survey` | | `standstill` while etcd is unchecked, the servers `heard`, `missing` and `refused`, the heaps that are `may_be_old`, `outdated` and `disputed`, and `lost_records` |
+| `pool.recover` | `force` | The same, once the pool has gone on. The order lapses 2 s after the last call. |
+| `heap.adopt` | `heap`, `tenant`, and optionally `server` and `name` | The heap, whose `dispute` is then null |
+| `heap.list` | `tenant` (optional) | Each heap's owner, size, health and `read_width` |
+| `heap.show` | `heap`, `tenant`, `confirmed` | The same, with `shards` and their `copies` |
+| `heap.versions` | `heap` (the public name), `tenant` | Each version as in `heap.list`, with its `readers` |
+| `heap.accept_loss` | `heap`, `tenant`, and optionally `announced` | The heap, once its record names no old copy of a lost shard, and no shard waits for a comparison. If the list `announced` lacks shards that do wait, it does nothing but give those as `may_be_old`. |
+| `heap.release` | `heap`, `tenant`, `owner_epoch` | Nothing, once that owner no longer has the heap |
+| `heap.remove` | `heap`, `tenant`, `force` | The heap as it was, or nothing if the heap with that `id` has been removed already |
+| `heap.start_import` | `tenant`, `name` | If that name is free, `heap`: a reserved name to open. Such a heap is removed when its owner has gone. |
+| `heap.finish_import` | `heap`, `tenant`, `name` | Success once the heap has that name |
+| `heap.digest` | `heap`, `tenant`, `shard` | A digest from each complete copy whose server stays up. Until then `kRetry`, four times a second. |
+| `server.show` | `server`, `confirmed` | Its `id`, whether it is `draining`, whether another process has `replaced` it at its address, and how many `shards` it holds |
+| `server.drain` | `server`, `cancel` | The same |
+| `server.stop` | `server` | Success once it may end. Until then `kRetry`, with what it waits for. |
+| `server.forget` | `server` | Its `id`, and `stored`, which is false during a standstill |
+| `tenant.list` | | Each tenant's heaps, bytes, quota and load |
+| `tenant.quota` | `tenant`, `bytes` (null for none) | |
