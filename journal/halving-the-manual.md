@@ -65,7 +65,7 @@ The reading also found these faults:
 
 ## The third cut
 
-After [its trial](newcomers-trial.md), a model read the whole manual again as an editor. The earlier cuts had left passages that had to be read twice: table cells of five sentences, and paragraphs that were lists of exceptions. Writing those out, and mending the trial's stumbles, took more words. So more subjects went, and the count fell from 49,409 to about 48,950.
+After [its trial](newcomers-trial.md), a model read the whole manual again as an editor. The earlier cuts had left passages that had to be read twice: table cells of five sentences, and paragraphs that were lists of exceptions. Writing those out, and mending the trial's stumbles, took more words. So more subjects went, and the count fell from 49,409 to about 49,000.
 
 | What was hard to read | What it is now |
 |---|---|

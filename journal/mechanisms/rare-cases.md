@@ -10,7 +10,7 @@ These held in release 0.7.0. The manual states the rule that covers each, and th
 
 ## The `farheap` program
 
-- `heap remove` waits while the pool is `WAITING`, and never deletes a later heap of that name.
+- `heap remove` waits while the pool is `WAITING`.
 - A server that is `gone` is listed for ten minutes more, or until it is forgotten if its crash has left the pool with one failure domain.
 - The copies of an `unreachable` server are replaced if at least two servers, and at least half, do answer.
 
@@ -22,7 +22,7 @@ These held in release 0.7.0. The manual states the rule that covers each, and th
 ## Stored types
 
 - For a root of 0.2 or earlier, any `Codec` in its type counts as one that may hide a pointer.
-- A root that is removed, and made again with the same type while the heap is open, keeps its version. `migrate_root` waits for writes that are under way. After an outage has ended a migration, the objects that it had carried over may be left for `Heap::collect` to free. After a crash, so are those whose copies had reached another root or a new object.
+- After an outage has ended a migration, the objects that it had carried over may be left for `Heap::collect` to free. After a crash, so are those whose copies had reached another root or a new object.
 - A build that has removed the code on which keys depended also reads all of them, once.
 - A plain struct may not have both an array and a field that has no default constructor. One with a flexible array member needs `kFarheapFields`.
 - With GCC, a key with unnamed bit-fields compiles, and they are stored as zeros.
@@ -57,7 +57,7 @@ These held in release 0.7.0. The manual states the rule that covers each, and th
 ## Handing a heap over
 
 - With an owner of release 0.4, `ask_for_handover` throws `HeapInUse` unless that closes the heap, and `take_over` fences it after 1 s.
-- New writes wait for as long as a call of several steps keeps writing. If it stalls, they go on, and only its own thread or task waits once it has ended. A write that waits keeps its `Loop` deadline. The frees of what temporaries own get 5 s, or 2 s beyond the new process's wait.
+- If a call of several steps stalls, only its own thread or task waits once it has ended. The frees of what temporaries own get 5 s, or 2 s beyond the new process's wait.
 
 ## Owning pointers
 
