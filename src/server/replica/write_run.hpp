@@ -51,9 +51,8 @@ class WriteRun {
     }
     // With this, a tombstone too knows its key.
     if (write.erased) write.checksum = protocol::object_checksum(write.hash, {});
-    const TableMap* tables = heap.shard(shard).held();
     const std::size_t slot_bytes = sizeof(Object) + write.key.size() + write.value.size();
-    lookups_[size_] = {tables != nullptr ? tables->find(change.container) : nullptr, write.hash,
+    lookups_[size_] = {table_for(heap.shard(shard), change.container), write.hash,
                        slot_bytes <= kMaxSharedSlotBytes ? slot_bytes : kCacheLineBytes};
     write.lookup = &lookups_[size_];
     bytes_ += write.value.size();
@@ -100,6 +99,15 @@ class WriteRun {
   static constexpr std::size_t kMaxWrites = 32;
   static constexpr std::size_t kMaxBytes = std::size_t{16} << 10;
 
+  /// Most writes go to the same table as the one before.
+  const Table* table_for(const ShardCopy& shard, protocol::ContainerId container) {
+    const bool is_same_shard = std::exchange(last_shard_, &shard) == &shard;
+    if (size_ != 0 && is_same_shard && writes_[size_ - 1].container == container)
+      return lookups_[size_ - 1].table;
+    const TableMap* tables = shard.held();
+    return tables != nullptr ? tables->find(container) : nullptr;
+  }
+
   Lane& lane_;
   MemoryBudget& budget_;
   Outputs& outputs_;
@@ -110,6 +118,7 @@ class WriteRun {
   std::size_t bytes_ = 0;
   std::size_t copied_bytes_ = 0;  // Into `pages_`.
   bool has_room_ = true;
+  const ShardCopy* last_shard_ = nullptr;
 };
 
 inline ContainerWrite write_of(const protocol::StoredObject& object) {
