@@ -13,6 +13,7 @@
 #include "base/mapping.hpp"
 #include "base/pause_point.hpp"
 #include "base/per_thread.hpp"
+#include "base/short_crc32c.hpp"
 #include "farheap/errors.hpp"
 
 namespace farheap {
@@ -38,6 +39,13 @@ TEST(FileDescriptorTest, AfterRoomIsMadeMoreDescriptorsDoNotGrowTheTable) {
 TEST(Crc32cTest, MatchesTheStandardCheckValueInOnePieceOrSeveral) {
   EXPECT_EQ(crc32c("123456789"), 0xE3069283);
   EXPECT_EQ(crc32c("6789", crc32c({}, crc32c("12345"))), 0xE3069283);
+}
+
+TEST(Crc32cTest, NumbersHaveTheChecksumOfTheirBytes) {
+  const std::uint64_t first = 0x3837363534333231;
+  const std::uint32_t second = 0x64636261;
+  EXPECT_EQ(crc32c_of(first), crc32c("12345678"));
+  EXPECT_EQ(crc32c_of(second, first, second), crc32c("abcd12345678abcd"));
 }
 
 TEST(Crc32cTest, EveryLengthMatchesItsBytesOneByOneAndIsCopiedExactly) {

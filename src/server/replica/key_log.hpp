@@ -17,7 +17,7 @@
 #include <optional>
 #include <string_view>
 
-#include "base/crc32c.hpp"
+#include "base/short_crc32c.hpp"
 #include "protocol/data_messages.hpp"
 #include "server/store/object.hpp"
 
@@ -171,14 +171,19 @@ class KeyLog {
   }
   std::size_t room() const { return limit_ - end_; }
 
+  static std::uint32_t checksum_of_key(std::string_view key) {
+    if (key.size() != sizeof(std::uint64_t)) return crc32c(key);
+    return crc32c_of(protocol::load<std::uint64_t>(key.data()));
+  }
   void append(const Entry& entry, std::uint64_t replaced, unsigned flags) {
     Header header{.number = entry.version.number,
                   .container = entry.container,
                   .replaced = replaced,
                   .owner_epoch = static_cast<std::uint32_t>(entry.version.owner_epoch),
                   .size_and_flags = static_cast<std::uint32_t>(entry.key.size() | flags),
-                  .key_checksum = crc32c(entry.key)};
-    header.checksum = crc32c({reinterpret_cast<const char*>(&header), offsetof(Header, checksum)});
+                  .key_checksum = checksum_of_key(entry.key)};
+    header.checksum = crc32c_of(header.number, header.container, header.replaced,
+                                header.owner_epoch, header.size_and_flags, header.key_checksum);
     char* at = end_;
     end_ += entry.bytes();
     ++pushed_.entries;
