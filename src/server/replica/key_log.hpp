@@ -48,7 +48,7 @@ class KeyLog {
   std::size_t bytes() const { return pushed_.bytes - popped_.bytes; }
   std::int64_t footprint_of_copies() const { return pushed_.footprint - popped_.footprint; }
 
-  void push(const Entry& entry) {
+  [[gnu::always_inline]] void push(const Entry& entry) {
     if (room() < entry.bytes()) add_chunk(entry.bytes());
     if (entry.erased || entry.replaced != nullptr) last_is_dropped_at_ = kNever;
     append(entry, std::bit_cast<std::uint64_t>(entry.replaced), entry.erased ? kErased : 0);
@@ -61,7 +61,7 @@ class KeyLog {
            (bytes <= room() || pushed_.entries - popped_.entries >= kShortLogEntries);
   }
   /// Adds an overwrite with a copy of `entry.replaced`, whose value is of that size.
-  void push_copy(const Entry& entry, std::size_t value_bytes) {
+  [[gnu::always_inline]] void push_copy(const Entry& entry, std::size_t value_bytes) {
     const std::size_t key_bytes = entry.key.size();
     if (const std::size_t bytes = bytes_with_copy(key_bytes, value_bytes); room() < bytes)
       add_chunk(bytes);
@@ -175,22 +175,23 @@ class KeyLog {
     if (key.size() != sizeof(std::uint64_t)) return crc32c(key);
     return crc32c_of(protocol::load<std::uint64_t>(key.data()));
   }
-  void append(const Entry& entry, std::uint64_t replaced, unsigned flags) {
-    Header header{.number = entry.version.number,
-                  .container = entry.container,
-                  .replaced = replaced,
-                  .owner_epoch = static_cast<std::uint32_t>(entry.version.owner_epoch),
-                  .size_and_flags = static_cast<std::uint32_t>(entry.key.size() | flags),
-                  .key_checksum = checksum_of_key(entry.key)};
-    header.checksum = crc32c_of(header.number, header.container, header.replaced,
-                                header.owner_epoch, header.size_and_flags, header.key_checksum);
+  /// A `Header` on the stack would be copied by wide loads, which wait for every earlier store.
+  template <class... Field>
+  [[gnu::always_inline]] static void write_header(char* at, Field... fields) {
+    static_assert((sizeof fields + ...) == offsetof(Header, checksum));
+    ((at = protocol::store(at, fields)), ...);
+    protocol::store(at, crc32c_of(fields...));
+  }
+  [[gnu::always_inline]] void append(const Entry& entry, std::uint64_t replaced, unsigned flags) {
     char* at = end_;
     end_ += entry.bytes();
     ++pushed_.entries;
     pushed_.bytes += entry.bytes();
     if (entry.version > last_is_dropped_at_) last_is_dropped_at_ = entry.version;
-    std::memcpy(at, &header, sizeof header);
-    copy_key(at + sizeof header, entry.key);
+    write_header(at, entry.version.number, entry.container, replaced,
+                 static_cast<std::uint32_t>(entry.version.owner_epoch),
+                 static_cast<std::uint32_t>(entry.key.size() | flags), checksum_of_key(entry.key));
+    copy_key(at + sizeof(Header), entry.key);
   }
 
   static Header read_header(char* at);
