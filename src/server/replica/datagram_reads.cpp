@@ -1,5 +1,6 @@
 #include "server/replica/datagram_reads.hpp"
 
+#include <new>
 #include <span>
 #include <utility>
 
@@ -62,7 +63,8 @@ void DatagramReads::find_objects() {
     if (object == nullptr || !are_same_key(object->key(), wanted.key))
       object = lookup.table->find_or_stray(lookup.hash, wanted.key);
     if (object == nullptr) continue;
-    wanted.header = object->header();
+    // In place, since a copy of the header would wait for the stores that made it.
+    new (&wanted.header) Object::Header(object->header());
     wanted.object = object;
     pieces.add(*object, wanted.header);
     if (const std::size_t bytes = wanted.header.slot_bytes(); bytes > kUsualObjectBytes) {

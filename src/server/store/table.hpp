@@ -75,10 +75,11 @@ class Table {
     /// size and nobody can be reading it. Returns whether it did.
     template <class Keep>
     [[gnu::always_inline]] bool overwrite(const Write& write, Keep&& keep) {
-      Object::Header was{};
-      Object* object = table_.store_.has_one_lane() ? table_.find_older(write, was) : nullptr;
-      if (object == nullptr || was.value_bytes != write.value.size() || was.chained() ||
-          was.erased || was.spilled || write.erased) {
+      Object* object = table_.store_.has_one_lane() ? table_.find_older(write) : nullptr;
+      if (object == nullptr) return false;
+      const Object::Header was = object->header();
+      if (was.value_bytes != write.value.size() || was.chained() || was.erased || was.spilled ||
+          write.erased) {
         return false;
       }
       keep(*object);
@@ -195,7 +196,7 @@ class Table {
   }
   std::optional<Index::Place> make_room(Lane& lane, std::uint64_t position);
   /// The key's older object, if the write's lookup still leads to it.
-  [[gnu::always_inline]] Object* find_older(const Write& write, Object::Header& was) const {
+  [[gnu::always_inline]] Object* find_older(const Write& write) const {
     FARHEAP_CHECK(!closed_ && range().contains(write.hash));
     const Lookup* lookup = write.lookup;
     if (lookup == nullptr || lookup->table != this || lookup->entry == nullptr ||
@@ -204,14 +205,13 @@ class Table {
     }
     Object* old = index_.object_at(lookup->place, *lookup->entry);
     if (old == nullptr) return nullptr;
-    was = old->header();
+    const Object::Header was = old->header();
     return write.version > was.version && are_same_key(old->key(was), write.key) ? old : nullptr;
   }
   [[gnu::always_inline]] Change merge_locked(Lane& lane, const Write& write, bool force) {
-    Object::Header was{};
-    Object* old = find_older(write, was);
+    Object* old = find_older(write);
     if (old == nullptr) return search_and_merge(lane, write, force);
-    return replace(lane, write, write.lookup->place, {write.lookup->entry, old}, was);
+    return replace(lane, write, write.lookup->place, {write.lookup->entry, old}, old->header());
   }
   [[gnu::always_inline]] Change replace(Lane& lane, const Write& write, const Index::Place& place,
                                         Found old, const Object::Header& was) {
