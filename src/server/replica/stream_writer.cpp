@@ -95,6 +95,8 @@ void StreamWriter::end_slice(const Owner& owner, const protocol::Write& write) {
 
 void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
   const std::span<const ContainerWrite> writes = run_.prepare();
+  // While values keep their sizes, there are none.
+  if (growth_bytes_ != 0) run_.fetch_longer_objects();
   Room room = run_.room(allowed_);
   for (std::size_t i = 0; i < stretches_.size(); ++i) {
     const auto [section, first] = stretches_[i];

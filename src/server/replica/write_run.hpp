@@ -68,6 +68,15 @@ class WriteRun {
     outputs_.serve_reads();
     return writes;
   }
+  /// After that, fetches the rest of each object that is longer than its replacement.
+  void fetch_longer_objects() const {
+    for (const Lookup& lookup : std::span(lookups_).first(size_)) {
+      const std::size_t bytes = lookup.object != nullptr ? lookup.object->slot_bytes() : 0;
+      if (bytes <= lookup.wanted_bytes) continue;
+      farheap::prefetch_bytes(reinterpret_cast<const char*>(lookup.object) + lookup.wanted_bytes,
+                              bytes - lookup.wanted_bytes, false);
+    }
+  }
   /// For new keys in the order of their hashes, whose leaf is in the cache already.
   std::span<const ContainerWrite> prepare_sorted() {
     has_room_ = size_ == 0 || budget_.has_room();
