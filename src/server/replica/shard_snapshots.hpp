@@ -3,7 +3,8 @@
 //
 // A snapshot is the objects up to a version, its *cut*. Each is either still in its table, or has
 // been copied aside by the write that replaced it. A dropped table is kept whole, unless it was
-// made after the cut. None of this is logged or repaired. Every call needs the copy's lock.
+// made after the cut. An unsaved write up to the cut that the copy lacked shows once it is sent
+// again. None of this is logged or repaired. Every call needs the copy's lock.
 #pragma once
 
 #include <absl/functional/function_ref.h>
