@@ -372,6 +372,24 @@ TEST_F(HandoverTraffic, FreesWhatTemporariesOwnUnseenByTheirReaders) {
   EXPECT_NO_THROW(heap().close());
 }
 
+// As a service does that ends when `is_handed_over()` turns true.
+TEST_F(HandoverTraffic, FreesWhatATemporaryOwnsThatEndsJustAfterTheSeal) {
+  start_and_open();
+  auto map = heap().temporary<HashMap<int, ChainLink>>();
+  for (int key = 0; key < 1000; ++key) map.put(key, ChainLink{make_unique<ChainLink>(heap())});
+  std::future<Heap> asked;
+  {
+    PauseGate sealed("handover.sealed");
+    asked = std::async(std::launch::async, ask);
+    sealed.wait_until_reached();
+    EXPECT_TRUE(heap().is_handed_over());
+    map = {};
+  }
+  Heap next = asked.get();
+  EXPECT_EQ(count_objects(next), 0U);
+  EXPECT_NO_THROW(heap().close());
+}
+
 TEST_F(HandoverTraffic, ASealedOwnerLetsGoBeforeTheAskerGivesUp) {
   start_and_open();
   auto map = heap().temporary<HashMap<int, ChainLink>>();

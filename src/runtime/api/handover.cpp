@@ -84,9 +84,11 @@ class Handover : public std::enable_shared_from_this<Handover> {
   // The next owner cannot tell what temporaries own. Nobody serves meanwhile, so time is short.
   void let_go() {
     const Pending<> freed;
-    catalog_.spawn_chore([&catalog = catalog_, done = freed.callback()] {
-      catalog.end_live_temporaries();
-      done(nullptr);
+    catalog_.spawn_chore([&heap = heap_, done = freed.callback()] {
+      const absl::Cleanup report = [&] { done(nullptr); };
+      heap.catalog().end_live_temporaries();
+      // The gate does not hold up a handle's end, so one may have ended since the last save.
+      if (heap.catalog().pending_frees().temporaries_added() != 0) save_as_flush_does(heap);
     });
     waits_for(kTimeToFreeTemporaries, [&] { return freed.ready() || !is_still_asked(); });
     heap_.let_go(refusal());
