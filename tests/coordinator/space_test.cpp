@@ -57,6 +57,22 @@ TEST_F(Spaces, APoolThatOverheadHasTakenPastItsLimitOpensOnlyTheHeapsThatItHas) 
   EXPECT_EQ(insist(OpenHeap{.name = "b", .token = 9}).verdict, Verdict::kOk);
 }
 
+TEST_F(Spaces, APoolWithFlashNamesItsMemoryOnlyIfThatIsWhatIsFull) {
+  start(4);
+  const HeapId heap = open("a", 24 * kMiB);
+  for (ModelServer& model : servers)
+    model.flash = FlashReport{.memory_bytes = 2000, .memory_used_bytes = 1700};
+  run_for(1s);
+  EXPECT_TRUE(insist(refusal(heap, 1)).message.starts_with("the pool has used"));
+  sizes[heap] = kMiB;
+  for (ModelServer& model : servers) model.overhead_bytes = 900 * kMiB;
+  run_for(1s);
+  const HeapReply reply = insist(refusal(heap, 1));
+  EXPECT_EQ(reply.verdict, Verdict::kPoolFull);
+  EXPECT_NE(reply.message.find("`memory`"), std::string::npos) << reply.message;
+  EXPECT_NE(reply.message.find("1700 of its 2000 bytes"), std::string::npos);
+}
+
 TEST_F(Spaces, AFullPoolSaysSoAndStillRepairs) {
   start(4);
   const HeapId heap = open("a", 24 * kMiB);

@@ -45,6 +45,36 @@ std::uint64_t room_on(const Server& server) {
                 server.committed_bytes() + server.assigned.incoming_bytes);
 }
 
+/// A server with flash counts what cannot spill at the ratio of its capacity to its memory. Where
+/// that decides, the bytes that it reports are not those of any object.
+std::optional<std::string> describe_short_memory(const Server& server) {
+  if (!server.may_spill() || overhead_of(server) <= server.about.capacity_bytes / 16)
+    return std::nullopt;
+  const protocol::FlashReport flash = server.latest.flash.value_or(protocol::FlashReport{});
+  return fmt::format(
+      "the pool is short of `memory`, which keys and values under 64 B or over 1 MiB never leave "
+      "for flash: server {} has used {} of its {} bytes; free some objects, raise `memory`, or add "
+      "a server",
+      server.about.address, flash.memory_used_bytes, flash.memory_bytes);
+}
+
+std::string describe_full_pool(Roster& roster, const Space& space) {
+  for (const Server* server : counted_servers(roster)) {
+    if (auto description = describe_short_memory(*server)) return *std::move(description);
+  }
+  return fmt::format(
+      "the pool has used {} of the {} bytes that it does not keep for repair; free some objects, "
+      "or add a server",
+      space.used_bytes + space.credit_bytes, space.limit_bytes());
+}
+
+std::string describe_full_server(const Server& server) {
+  return describe_short_memory(server).value_or(
+      fmt::format("server {} is full, and none of its shards fits elsewhere; free some objects, or "
+                  "add a server",
+                  server.about.address));
+}
+
 /// Of the servers that may yet send a newer one.
 Instant oldest_report(const Pool& pool) {
   Instant oldest = pool.now;
@@ -342,9 +372,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
     if (undropped_bytes_ / 2 > std::max(bytes, budget / 256)) return {};
     if (worth_recalling(space_.credit_bytes, budget)) recall_.from_every_heap();
     if (!exhausted(most_spare_bytes_, budget)) return {.uncounted = true};
-    return {fmt::format("the pool has used {} of the {} bytes that it does not keep for repair; "
-                        "free some objects, or add a server",
-                        space_.used_bytes + space_.credit_bytes, budget),
+    return {describe_full_pool(pool_.roster, space_),
             worth_recalling(excess(space_.credit_bytes, moving_ ? 0 : own_credit), budget)};
   }
   if (auto packing = obstacle_in(heap.id())) {
@@ -358,10 +386,7 @@ Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std:
                         server.about.capacity_bytes);
     if (recalling) recall_.from_server(server.id());
     if (!balancer_.relieve(server) && !balancer_.may_relieve_soon(server)) {
-      return {fmt::format("server {} is full, and none of its shards fits elsewhere; free some "
-                          "objects, or add a server",
-                          server.about.address),
-              recalling};
+      return {describe_full_server(server), recalling};
     }
   }
   pool_ration_.want(server.id(), bytes, pool_.now);

@@ -445,14 +445,17 @@ void add_released(Pool& pool, const Heap& heap, std::map<ServerId, std::uint64_t
   }
 }
 
+std::uint64_t overhead_of(const Server& server) {
+  std::uint64_t in_heaps = 0;
+  for (const auto& [heap, report] : server.heaps) in_heaps += report.used_bytes();
+  return excess(server.latest.used_bytes, in_heaps);
+}
+
 bool is_overrun_by_overhead(Roster& roster) {
   const Space space = measure_space(roster);
   return space.used_bytes > space.limit_bytes() &&
-         std::ranges::any_of(counted_servers(roster), [](const Server* server) {
-           std::uint64_t in_heaps = 0;
-           for (const auto& [heap, report] : server->heaps) in_heaps += report.used_bytes();
-           return server->latest.used_bytes > in_heaps;
-         });
+         std::ranges::any_of(counted_servers(roster),
+                             [](const Server* server) { return overhead_of(*server) > 0; });
 }
 
 PendingBytes measure_pending(Pool& pool) {

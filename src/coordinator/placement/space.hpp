@@ -54,6 +54,8 @@ bool keeps_room_in_two_domains(Pool& pool);
 
 void revise_pair_limit(Pool& pool);
 
+/// What the server counts as used, beyond its heaps' objects.
+std::uint64_t overhead_of(const Server& server);
 /// Whether the pool is past its limit, and some server has overhead, which a new heap would add to.
 bool is_overrun_by_overhead(Roster& roster);
 
