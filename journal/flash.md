@@ -84,4 +84,4 @@ Clients' calls were recorded under faults, in 33 runs with 65 million calls, som
 - A server that ended for its drive once left nothing in its log, since a flush of that log does not wait. It now writes the line itself. No test forces that race.
 - That end is meant for 32 failed stretches in a row, and [came with only 80 flipped bits in each MiB](bugs/scattered-damage-ends-a-flash-server.md).
 - When values that are too large to spill filled `memory`, `PoolFull` said that the pool had used 1,504,858,615 of 786,432,000 bytes. Those are the ledger's scaled bytes. Once the scaling adds a sixteenth of a server's capacity, the error now gives that server's `memory` instead.
-- **By reading.** The gatherer swaps a shard's copies without asking `may_swap`, so it could prefer a copy that is on flash. That would cost only time.
+- The gatherer swapped a shard's copies without asking `may_swap`, so it could prefer a copy that was on flash: 16 of 64 in the model pool. It now moves such a copy, as the spreader does.

@@ -1,4 +1,6 @@
 // Hot servers, and those that are slow or flapping.
+#include <ranges>
+
 #include "coordinator/model_pool.hpp"
 
 namespace farheap::coordinator {
@@ -103,6 +105,25 @@ TEST_F(Load, AHotServerPassesNoReadsToSecondCopiesOnFlash) {
   }
   EXPECT_GT(moves(), 0U);
   EXPECT_LT(hottest(), 0.75);
+}
+
+TEST_F(Load, AWideHeapIsNotGatheredOntoSecondCopiesOnFlash) {
+  start(8);
+  for (ModelServer& each : servers) each.flash = protocol::FlashReport{.memory_bytes = 1};
+  run_for(1s);
+  const HeapId heap = open("a", 16 * kKiB);
+  ASSERT_EQ(members(heap, 0).size(), 8U);
+  policy.read_width = policy.scatter_width = 2;
+  restart_coordinator(0);
+  std::vector<Shard> before = record(heap).shards;
+  std::size_t swaps = 0;
+  run_for(60s, [&] {
+    const std::vector<Shard> were = std::exchange(before, record(heap).shards);
+    for (std::size_t index = 0; index < were.size(); ++index)
+      swaps += std::ranges::equal(were[index].members | std::views::reverse, before[index].members);
+  });
+  EXPECT_EQ(swaps, 0U);
+  EXPECT_EQ(members(heap, 0).size(), 4U);
 }
 
 TEST_F(Load, SwapsKeepHeapsNarrowAndThenStop) {

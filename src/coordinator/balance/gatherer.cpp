@@ -47,7 +47,8 @@ void gather(Pool& pool, Heap& heap, Placer& placer, Role role) {
     if (!is_movable(pool, shard)) continue;
     Server& stray = pool.roster.at(shard.members[role == Role::kPreferred ? 0 : 1].server);
     if (placer.spread().is_home(stray.id(), role) || busy_moving(stray)) continue;
-    if (role == Role::kPreferred && placer.spread().is_home(shard.members[1].server, role)) {
+    if (role == Role::kPreferred && placer.spread().is_home(shard.members[1].server, role) &&
+        may_swap(pool, shard)) {
       swap_copies(pool, placer, heap, index);
     } else if (Server* home =
                    emptiest_home(pool, placer, index, role, stray, pool.shard_bytes(heap, index))) {

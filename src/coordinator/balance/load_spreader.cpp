@@ -38,12 +38,6 @@ std::vector<ShardIndex> shards_read_from(const Heap& heap, const Server& server)
   return shards;
 }
 
-/// A second copy on flash would be slow until it is promoted, and would then take memory that its
-/// server may not have. So such a shard takes a move.
-bool may_swap(Pool& pool, const protocol::Shard& shard) {
-  return is_movable(pool, shard) && !pool.roster.at(shard.members.back().server).may_spill();
-}
-
 }  // namespace
 
 void LoadSpreader::note(const Server& server, protocol::LoadReport load) {

@@ -131,6 +131,10 @@ void move_copy(Pool& pool, Placer& placer, Heap& heap, ShardIndex index, Server&
   pool.catalog.set_shard(heap, index, std::move(shard), "a move begins");
 }
 
+bool may_swap(Pool& pool, const Shard& shard) {
+  return is_movable(pool, shard) && !pool.roster.at(shard.members.back().server).may_spill();
+}
+
 void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index) {
   Shard shard = heap.record.shards[index];
   FARHEAP_CHECK(shard.members.size() == 2);

@@ -25,7 +25,12 @@ bool is_movable(Pool& pool, const protocol::Shard& shard);
 /// can wait asks this.
 bool can_spare(Pool& pool, const Heap& heap, ShardIndex index, const Server& from);
 
-/// Makes the second copy the preferred one, which moves no data and stalls no write.
+/// Whether it is movable, and its second copy cannot be on flash. That one would be slow until it
+/// is promoted, and would then take memory that its server may not have.
+bool may_swap(Pool& pool, const protocol::Shard& shard);
+
+/// Makes the second copy the preferred one, which moves no data and stalls no write. Ask
+/// `may_swap` first.
 void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index);
 
 /// Starts a planned move of one copy.
