@@ -2,9 +2,9 @@
 
 #include <sys/socket.h>
 
+#include <cerrno>
 #include <list>
 
-#include "base/system_error.hpp"
 #include "base/uncancellable.hpp"
 #include "transport/socket.hpp"
 #include "transport/stream.hpp"
@@ -17,14 +17,6 @@ constexpr int kAcceptsPerTurn = 4;
 constexpr Duration kHandshakeGrace = std::chrono::seconds(1);
 constexpr Duration kAcceptPause = std::chrono::milliseconds(20);
 
-FileDescriptor open_listening_socket(const Endpoint& address, bool share_port) {
-  FileDescriptor socket = open_socket(address, SOCK_STREAM);
-  if (!socket) throw_errno<InvalidArgument>("cannot make a socket to listen on");
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  set_option(socket, SOL_SOCKET, SO_REUSEPORT, share_port ? 1 : 0);
-  return socket;
-}
-
 }  // namespace
 
 class Listener::Acceptor {
@@ -35,15 +27,10 @@ class Listener::Acceptor {
         secret_(std::move(secret)),
         on_accept_(std::move(on_accept)),
         options_(std::move(options)),
-        socket_(open_listening_socket(address, options_.share_port)),
-        endpoint_(bind_socket(socket_, address)),
+        socket_(listen_at(address, {.shares_port = options_.share_port})),
+        endpoint_(endpoint_of(socket_)),
         watcher_(loop, socket_.get(), [this](Watcher::Events) { accept_some(); }),
-        resume_timer_(loop, [this] { watcher_.watch({.readable = true}); }) {
-    if (listen(socket_.get(), SOMAXCONN) != 0) {
-      const int error = errno;
-      throw_errno<InvalidArgument>("cannot listen on " + address.to_string(), error);
-    }
-  }
+        resume_timer_(loop, [this] { watcher_.watch({.readable = true}); }) {}
 
   const Endpoint& endpoint() const { return endpoint_; }
 

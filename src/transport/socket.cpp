@@ -12,6 +12,18 @@
 #include "base/system_error.hpp"
 
 namespace farheap::transport {
+namespace {
+
+bool try_bind(const FileDescriptor& socket, const Endpoint& address) {
+  return bind(socket.get(), address.address(), address.address_length()) == 0;
+}
+
+[[noreturn]] void throw_cannot_listen(const Endpoint& address) {
+  const int error = errno;
+  throw_errno<InvalidArgument>("cannot listen on " + address.to_string(), error);
+}
+
+}  // namespace
 
 FileDescriptor open_socket(const Endpoint& address, int type) {
   return FileDescriptor::close_on_fork(
@@ -44,15 +56,27 @@ void prefer_bbr(const FileDescriptor& socket) {
 }
 
 Endpoint bind_socket(const FileDescriptor& socket, const Endpoint& address) {
+  if (!try_bind(socket, address)) throw_cannot_listen(address);
+  return endpoint_of(socket);
+}
+
+Endpoint endpoint_of(const FileDescriptor& socket) {
   sockaddr_in6 storage{};
   auto* bound = reinterpret_cast<sockaddr*>(&storage);
   socklen_t length = sizeof storage;
-  if (bind(socket.get(), address.address(), address.address_length()) != 0 ||
-      getsockname(socket.get(), bound, &length) != 0) {
-    const int error = errno;
-    throw_errno<InvalidArgument>("cannot listen on " + address.to_string(), error);
-  }
+  if (getsockname(socket.get(), bound, &length) != 0)
+    throw_errno<InvalidArgument>("cannot find a socket's address");
   return {bound, length};
+}
+
+FileDescriptor listen_at(const Endpoint& address, Listening how) {
+  FileDescriptor socket = open_socket(address, SOCK_STREAM);
+  if (!socket) throw_errno<InvalidArgument>("cannot make a socket to listen on");
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(socket, SOL_SOCKET, SO_REUSEPORT, how.shares_port ? 1 : 0);
+  if (try_bind(socket, address) && listen(socket.get(), SOMAXCONN) == 0) return socket;
+  if (errno == EADDRINUSE && how.may_be_in_use) return {};
+  throw_cannot_listen(address);
 }
 
 std::size_t grow_buffers(const FileDescriptor& socket, int bytes) {

@@ -26,6 +26,18 @@ void prefer_bbr(const FileDescriptor& socket);
 /// Returns the address with its real port. Throws InvalidArgument.
 Endpoint bind_socket(const FileDescriptor& socket, const Endpoint& address);
 
+/// The address that a socket is bound to, with its real port. Throws InvalidArgument.
+Endpoint endpoint_of(const FileDescriptor& socket);
+
+struct Listening {
+  bool shares_port = false;
+  /// An address that is in use gives an empty descriptor, and no error.
+  bool may_be_in_use = false;
+};
+
+/// A stream socket that listens there. Throws InvalidArgument.
+FileDescriptor listen_at(const Endpoint& address, Listening how);
+
 /// Asks for datagram buffers of this size, and returns the receive buffer that the kernel granted.
 std::size_t grow_buffers(const FileDescriptor& socket, int bytes);
 

@@ -37,19 +37,6 @@ struct PageThreads {
   std::atomic<int> ended{0};
 };
 
-FileDescriptor listen_at(const transport::Endpoint& endpoint, IfInUse if_in_use) {
-  FileDescriptor socket = transport::open_socket(endpoint, SOCK_STREAM);
-  if (!socket) throw_errno<InvalidArgument>("cannot make a socket to listen on");
-  transport::set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (bind(socket.get(), endpoint.address(), endpoint.address_length()) != 0 ||
-      listen(socket.get(), SOMAXCONN) != 0) {
-    const int error = errno;
-    if (error == EADDRINUSE && if_in_use == IfInUse::kWait) return {};
-    throw_errno<InvalidArgument>("cannot listen on " + endpoint.to_string(), error);
-  }
-  return socket;
-}
-
 FileDescriptor make_event() {
   FileDescriptor event = FileDescriptor::close_on_fork([] { return eventfd(0, EFD_CLOEXEC); });
   if (!event) throw_errno<InvalidArgument>("cannot make a descriptor to serve a page");
@@ -72,7 +59,7 @@ Background::Census PageServer::census() {
 PageServer::PageServer(const transport::Endpoint& endpoint, IfInUse if_in_use, Page page)
     : page_(std::move(page)),
       endpoint_(endpoint),
-      listener_(listen_at(endpoint, if_in_use)),
+      listener_(transport::listen_at(endpoint, {.may_be_in_use = if_in_use == IfInUse::kWait})),
       stop_(make_event()),
       is_accept_failing_(!listener_) {
   // The thread inherits this mask, so it never takes a signal that the program is waiting for.
@@ -121,7 +108,7 @@ bool PageServer::await_work() {
 
 void PageServer::accept_client() try {
   const Uncancellable uncancellable;
-  if (!listener_) listener_ = listen_at(endpoint_, IfInUse::kWait);
+  if (!listener_) listener_ = transport::listen_at(endpoint_, {.may_be_in_use = true});
   if (!listener_) return;
   FileDescriptor socket = FileDescriptor::close_on_fork([this] {
     const int fd = accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
