@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
@@ -33,6 +34,20 @@ TEST(StartupPages, LeaveTheResidentSet) {
   EXPECT_FALSE(is_mapped(middle));
   const char after = *middle;
   EXPECT_EQ(after, before);
+}
+
+// So does a library that moves code to huge pages.
+TEST(StartupPages, StayIfACopyHasTakenTheirPlace) {
+  const auto bytes = static_cast<std::uintptr_t>(::getpagesize());
+  const auto address = reinterpret_cast<std::uintptr_t>(&kReadOnce[kMiB]) / bytes * bytes;
+  void* page = ::mmap(reinterpret_cast<void*>(address), bytes, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  ASSERT_NE(page, MAP_FAILED);
+  *static_cast<volatile char*>(page) = 7;
+  ASSERT_EQ(::mprotect(page, bytes, PROT_READ), 0);
+  drop_startup_pages();
+  const char after = *static_cast<volatile char*>(page);
+  EXPECT_EQ(after, 7);
 }
 
 }  // namespace
