@@ -77,3 +77,15 @@ It is used only where ipsec-mb would have been, so a build without that still le
 
 Switched each second in the client alone, in one run of 16 s at 9.8 M/s, it took 2.6 µs off the mean query, and about a ninth off the late ones, give or take a twentieth.
 Sealing a record for two servers, with its gathering, went from about 200 ns to 150. A first version zeroed and copied its last bytes inline, which GCC does by `rep`, and took about 25 ns longer.
+
+### Its stack is not wiped
+
+The key is erased with its object, but a call leaves up to eleven round keys or hash powers in 1.3 KB of its thread's stack, where the compiler spilled them. ipsec-mb clears its own.
+
+| Option | Key blocks left, by GCC and Clang at `-O3` | ns to seal 64, 300 and 1,400 B, by Clang |
+|---|---|---|
+| **As it is** | 6, 11 | 45, 84, 167 |
+| Zeroing 1.5 KB of stack after each call | 0, 0 | 55, 103, 222 |
+| A barrier, so that no key is hoisted out of the loop | 0, 11 | 46, 85, 198 |
+
+Each is the best of 300 loops, on a busy machine with AVX-512, so only the 10 to 20 ns for short messages is sure: Clang at `-O1` gave 15 and 28. That is much of what this code gains at those sizes. Whoever can read the stack can also read a live key, and the secret that it came from.
