@@ -1,4 +1,6 @@
 // `farheap heap roots` and `heap get`.
+#include <gtest/gtest-spi.h>
+
 #include <atomic>
 #include <cmath>
 #include <map>
@@ -357,6 +359,19 @@ TEST_F(Inspect, ServersCountWithoutSendingValues) {
   EXPECT_EQ(pages, 0);
   inspector.get("map", inspect::Key{"5"});
   EXPECT_EQ(pages, 1);
+}
+
+// Expected to fail: journal/no-cliffs.md.
+TEST_F(Inspect, KnownBugAnExportAsksEveryShardForEachTinyContainer) {
+  constexpr int kContainers = 100;
+  for (int each = 0; each < kContainers; ++each)
+    heap().root<HashMap<int, int>>(std::to_string(each)).put(1, 2);
+  heap().flush();
+  runtime::HeapImage image({.name = "test"}, {});
+  std::atomic<int> pages = 0;
+  const PauseAction count_pages("snapshot.page", [&] { ++pages; });
+  image.for_each_page([](auto, auto) {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(pages, 10 * kContainers), "pages");
 }
 
 TEST_F(Inspect, ALostShardIsAnError) {

@@ -14,11 +14,12 @@ namespace farheap::server {
 constexpr std::uint64_t kGreetingId = 1;
 constexpr std::uint64_t kRequestId = 2;
 
-LoneReplica::LoneReplica(Disk* own_disk, std::uint64_t least_log_bytes, std::size_t workers)
+LoneReplica::LoneReplica(Disk* own_disk, std::uint64_t least_log_bytes, std::size_t workers,
+                         const FlashOptions& flash)
     : disk(own_disk),
       archive(disk != nullptr ? std::make_unique<Archive>(*disk, ArchiveOptions{least_log_bytes})
                               : nullptr),
-      holdings(kLoneServer, {.capacity_bytes = 256 * kMiB, .lanes = workers}) {
+      holdings(kLoneServer, {.capacity_bytes = 256 * kMiB, .lanes = workers, .flash = flash}) {
   if (archive) archive->restore(holdings);
   holdings.list_doubts({});
   replica.emplace(holdings, 0, agents, static_cast<Outputs&>(*this));

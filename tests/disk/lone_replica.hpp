@@ -23,7 +23,7 @@ class LoneReplica final : private Outputs {
  public:
   /// With a disk, it loads that and takes every copy as compared.
   explicit LoneReplica(Disk* disk = nullptr, std::uint64_t least_log_bytes = 0,
-                       std::size_t workers = 1);
+                       std::size_t workers = 1, const FlashOptions& flash = {});
 
   void take(const Input& input);
   void ask(protocol::DataRequest::Body request);

@@ -104,6 +104,10 @@ void obey(const std::string& line, Heap& heap, Table& table) {
     static auto notes = heap.temporary<HashMap<int, std::array<char, 2000>>>();
     for (int key = 0; key < 24'000; ++key) notes.put(key, {});
   }
+  if (verb == "exit-as-owner") {
+    const UniquePtr<int> owner = make_unique<int>(heap, 1);
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  }
   if (verb == "static") static_heap = std::move(heap);
 }
 

@@ -68,6 +68,17 @@ TEST_F(LiveTemporary, KnownBugStaysInThePoolAfterACrash) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, kMiB), "used_bytes");
 }
 
+using LiveOwner = FreeingInOutage;
+
+// Expected to fail: journal/bugs/owner-that-outlives-close-leaks.md.
+TEST_F(LiveOwner, KnownBugLeavesItsObjectAtAnExitWithNoReport) {
+  heap().close();
+  const int status = OtherOwner(pool()).end_with("exit-as-owner");
+  open({});
+  const bool is_freed_or_reported = objects() == 0 || status != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_freed_or_reported), "is_freed_or_reported");
+}
+
 TEST_F(FreeingInOutage, ATemporaryIsFreedAfterwards) {
   {
     const Jobs jobs = filled(heap().temporary<Jobs>());

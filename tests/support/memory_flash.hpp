@@ -33,6 +33,7 @@ class MemoryFlash final : public FlashDevice {
   bool fails_reads = false;
   bool fails_writes = false;
   bool hangs = false;
+  std::size_t polls_while_hung = 0;
 
  private:
   class Queue final : public FlashQueue {
@@ -41,7 +42,10 @@ class MemoryFlash final : public FlashDevice {
 
     void add(const Request& request) override { added_.push_back(request); }
     void poll(OnEnd on_end) override {
-      if (device_.hangs) return;
+      if (device_.hangs) {
+        ++device_.polls_while_hung;
+        return;
+      }
       for (const auto& [tag, is_write, offset, bytes] : std::exchange(added_, {})) {
         FARHEAP_CHECK(offset + bytes.size() <= device_.bytes() &&
                       (offset | bytes.size()) % kFlashPageBytes == 0);
