@@ -1,4 +1,5 @@
 // Memory is measured after the first thread has ended, and given back on the oldest kernel.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -7,6 +8,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstddef>
@@ -52,6 +54,30 @@ TEST(MemorySurroundingsTest, LockedPagesAreGivenBackBeforeLinux518) {
   }).join();
   if (!is_refused) GTEST_SKIP() << "this kernel has no seccomp";
   EXPECT_EQ(memory.data()[0], 0);
+}
+
+// Expected to fail: journal/bugs/locked-memory-splits-into-mappings.md.
+TEST(MemorySurroundingsTest, KnownBugEachHoleThatTheyLeaveIsAMapping) {
+#ifdef FARHEAP_SANITIZED
+  GTEST_SKIP() << "a sanitizer locks no pages";
+#endif
+  constexpr std::size_t kHoles = 16;
+  const auto page_bytes = static_cast<std::size_t>(getpagesize());
+  const Mapping memory(2 * kHoles * page_bytes);
+  if (mlock(memory.data(), memory.size()) != 0) GTEST_SKIP() << "this user may lock no memory";
+  const auto count_mappings = [] { return std::ranges::count(read_text("/proc/self/maps"), '\n'); };
+  bool is_refused = false;
+  std::ptrdiff_t new_mappings = 0;
+  std::thread([&] {
+    is_refused = refuse_to_drop_locked_pages();
+    count_mappings();  // A thread's first allocation maps memory.
+    const auto before = count_mappings();
+    for (std::size_t hole = 0; hole < kHoles; ++hole)
+      memory.release(2 * hole * page_bytes, page_bytes);
+    new_mappings = count_mappings() - before;
+  }).join();
+  if (!is_refused) GTEST_SKIP() << "this kernel has no seccomp";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(new_mappings, std::ptrdiff_t{kHoles}), "new_mappings");
 }
 
 void follow_limit_without_first_thread() {
