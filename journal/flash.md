@@ -16,7 +16,7 @@ An object whose value has spilled is a *stub*: its header and key, 32 B with a k
 | When is a block free? | Each stub holds its record, wherever it lies, and lets go when its slot is freed. | Freeing by the watermark, with exceptions for snapshots, dropped tables and rollbacks. That was where bugs were expected, and counting removes the cases. |
 | How does a reader wait? | `Lane::load` gives an ordinary object, or null. The reader steps back and looks the key up again later. So a reply is encoded by the code that it always was, and `visit_value` checks that it never meets a stub. | A type for loaded objects, which would have touched every caller and test. |
 | Is a stub sound? | Until a read of it fails. That sets a mark, and today's mending does the rest. | |
-| A drive that hangs | After 0.5 to 1 s, readers are sent to the other copy. After 5 s with no write, the server counts as full once its memory is, so its copies move. | Exiting: a stall that two servers share would lose both copies. |
+| A drive that hangs | After 0.5 to 1 s, readers are sent to the other copy. After 5 s in which no write ends, or every write fails, the server counts as full once its memory is, so its copies move. | Exiting: a stall that two servers share would lose both copies. |
 | A drive that fails | The server exits once 32 stretches in a row have failed for the first time, with no sound read meanwhile. | |
 | How does a program know? | A mark in the IDs of the server's channels. | A mark in the server's ID, which a `data_dir` fixes for good. |
 
@@ -84,4 +84,5 @@ Clients' calls were recorded under faults, in 33 runs with 65 million calls, som
 - A server that ended for its drive once left nothing in its log, since a flush of that log does not wait. It now writes the line itself. No test forces that race.
 - That end is meant for 32 failed stretches in a row, and [came with only 80 flipped bits in each MiB](bugs/scattered-damage-ends-a-flash-server.md).
 - When values that are too large to spill filled `memory`, `PoolFull` said that the pool had used 1,504,858,615 of 786,432,000 bytes. Those are the ledger's scaled bytes. Once the scaling adds a sixteenth of a server's capacity, the error now gives that server's `memory` instead.
+- **By a test of that.** A drive that failed every write could go unnoticed, since a failed block is used again, and large values touch few of its stretches. Its server went on selling room that it lacked. It now counts as a drive that hangs.
 - The gatherer swapped a shard's copies without asking `may_swap`, so it could prefer a copy that was on flash: 16 of 64 in the model pool. It now moves such a copy, as the spreader does.

@@ -344,6 +344,22 @@ TEST_F(ShortMemory, WhileItsDriveTakesNoWritesAServerIsAsFullAsItsMemory) {
   expect_all(first_);
 }
 
+// Failed writes may use the same few places again, and the drive then never counts as failed.
+TEST_F(ShortMemory, AndWhileEveryWriteFails) {
+  const std::uint64_t capacity_bytes = server(1).holdings.capacity_bytes();
+  server(1).flash->hangs = server(1).flash->fails_writes = true;
+  save(0, 5000, 10'000);
+  server(1).flash->hangs = false;
+  for (int seconds = 0; seconds < 2; ++seconds) step(1s);
+  EXPECT_LT(used_bytes(1), capacity_bytes / 2);
+  for (int seconds = 0; seconds < 6; ++seconds) step(1s);
+  EXPECT_GT(used_bytes(1), capacity_bytes * 9 / 10);
+  server(1).flash->fails_writes = false;
+  run_for(1s);
+  EXPECT_LT(used_bytes(1), capacity_bytes / 2);
+  expect_all(first_);
+}
+
 TEST(Stub, KeepsAFarPlaceInThirtyTwoBytesAndSeesItsFlippedBits) {
   MemoryFlash device(16 * kGiB);
   Store store({.capacity_bytes = kMiB, .flash = {&device, kMiB}});

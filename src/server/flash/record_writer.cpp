@@ -81,6 +81,8 @@ void RecordWriter::poll() {
     if (!succeeded) ++errors_;
     if (!succeeded && batch.attempts < kMostWriteAttempts) return start(batch);
     batch.succeeded = succeeded;
+    has_new_failure_ = !succeeded;
+    if (succeeded) failing_.reset();
   });
   if (const Batch& oldest = batches_.front(); oldest.succeeded)
     space_.note_written(oldest.start, oldest.start + oldest.bytes);
@@ -91,7 +93,11 @@ void RecordWriter::tick(Instant now) {
   std::optional<std::uint64_t> awaited;
   if (is_busy() && !batches_.front().succeeded) awaited = batches_.front().tag;
   if (std::exchange(watched_tag_, awaited) != awaited || !awaited) watched_since_ = now;
-  const bool is_stalled = now - watched_since_ >= kLongestFlashWrite;
+  // Nothing need be written again, so failures that have ceased are forgotten.
+  if (failing_ && now - failing_->last >= kLongestFlashWrite) failing_.reset();
+  if (std::exchange(has_new_failure_, false)) failing_ = {failing_ ? failing_->first : now, now};
+  const bool is_stalled = now - watched_since_ >= kLongestFlashWrite ||
+                          (failing_ && failing_->last - failing_->first >= kLongestFlashWrite);
   if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
   space_.add_stalled_writers(is_stalled ? 1 : -1);
   if (is_stalled) ++errors_;

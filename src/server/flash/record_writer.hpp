@@ -39,7 +39,8 @@ class RecordWriter {
   void flush();
 
   void poll();
-  /// Tells the space whether a write has been under way for seconds.
+  /// Tells the space whether a write has been under way for seconds, or all have failed for as
+  /// long.
   void tick(Instant now);
   bool is_busy() const { return !batches_.empty() && batches_.front().attempts != 0; }
   std::optional<Ended> ended() const;
@@ -75,6 +76,12 @@ class RecordWriter {
   FlashSpace::Place next_place_ = 0;
   std::optional<std::uint64_t> watched_tag_;
   Instant watched_since_;
+  struct Failures {
+    Instant first;
+    Instant last;
+  };
+  std::optional<Failures> failing_;
+  bool has_new_failure_ = false;
   bool is_stalled_ = false;
   std::atomic<std::uint64_t> written_bytes_{0};
   std::atomic<std::uint64_t> errors_{0};
