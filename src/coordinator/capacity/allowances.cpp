@@ -332,6 +332,12 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
 
 Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std::uint64_t bytes) {
   if (!pool_.catalog_checked) return {.uncounted = true};
+  // With flash, a server grants only what its memory could hold, and more once that is saved.
+  if (const auto& flash = server.latest.flash;
+      flash && worth_recalling(server.latest.credit_bytes, flash->memory_bytes) &&
+      server.may_spill()) {
+    recall_.from_server(server.id());
+  }
   // It is refusing writes that were paid for elsewhere, which must be saved however full the pool.
   if (server.latest.used_bytes > server.about.capacity_bytes) balancer_.relieve(server);
   // The other copy's credit may have been granted already, and is then no longer spare.
