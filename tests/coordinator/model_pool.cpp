@@ -76,6 +76,7 @@ void ModelPool::settle(Node& node) {
   for (bool busy = true; busy;) {
     Actions actions = node.machine->take_actions();
     std::ranges::move(actions.sends, std::back_inserter(node.undelivered));
+    std::ranges::move(actions.events, std::back_inserter(logged));
     if (actions.store) node.request = std::move(actions.store);
     if (actions.servers_to_note) noted_servers[node.index] = std::move(*actions.servers_to_note);
     if (actions.roll_number_to_note) noted_numbers[node.index] = *actions.roll_number_to_note;

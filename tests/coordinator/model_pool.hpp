@@ -90,6 +90,7 @@ class ModelPool : public ::testing::Test {
   bool has_hasty_operator = false;
   std::deque<ModelServer> servers;
   std::deque<Node> nodes;
+  std::vector<std::string> logged;
   std::map<std::size_t, ServerList> noted_servers;  // On each coordinator's disk.
   std::map<std::size_t, std::uint64_t> noted_numbers;
   std::map<std::size_t, PoolId> noted_pools;

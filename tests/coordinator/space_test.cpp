@@ -96,6 +96,19 @@ TEST_F(Spaces, ALargeAllocationIsRefusedThoughSmallOnesKeepFindingRoom) {
   EXPECT_EQ(ask(large).verdict, Verdict::kPoolFull);
 }
 
+TEST_F(Spaces, ALongWaitForRoomIsLoggedOnce) {
+  start(4);
+  const HeapId heap = open("a");
+  const auto is_refused = [&] { ask(refusal(heap, 1)); };
+  const auto tells_of_it = [](const std::string& line) {
+    return line.find("heap 'a' wants 4") != std::string::npos;
+  };
+  run_for(4s, is_refused);
+  EXPECT_EQ(std::ranges::count_if(logged, tells_of_it), 0);
+  run_for(8s, is_refused);
+  EXPECT_EQ(std::ranges::count_if(logged, tells_of_it), 1);
+}
+
 TEST_F(Spaces, AFullPoolRepairsThoughItsOnlyRoomIsBesideTheOtherCopy) {
   constexpr std::uint64_t kShardBytes = 23 * kMiB / 2;  // Two such heaps are all that it allows.
   policy.rebalance = false;  // It would make the room by chance, or not, as the sizes fall.
@@ -249,6 +262,56 @@ TEST(Ration, IsNeverOverspentHoweverLateAndUnevenTheReports) {
     }
     EXPECT_LT(ration.spare_bytes(), kBudget / 50);
   }
+}
+
+class TightRation : public ::testing::Test {
+ protected:
+  static constexpr std::uint64_t kBudget = 1000;
+
+  /// Servers keep wanting these amounts for two seconds.
+  void keep_wanting(const std::map<ServerId, std::uint64_t>& wants) {
+    for (const Instant end = now + 2s; now < end; now += 100ms) {
+      for (const auto& [server, bytes] : wants) ration.want(server, bytes, now);
+      ration.divide(kBudget, reports, now);
+    }
+  }
+
+  Ration ration;
+  std::vector<Ration::Demand> reports{{0, 0, 5000}, {1, 0, 5000}, {2, 0, 5000}, {3, 0, 5000}};
+  Instant now;
+};
+
+TEST_F(TightRation, MeetsOneWantWholeAndLeavesEveryServerAShareOfTheRest) {
+  keep_wanting({{0, 400}, {1, 400}});
+  keep_wanting({{0, 700}, {1, 700}, {3, 10}});
+  EXPECT_GE(ration.limit(0), 700U);
+  EXPECT_GT(ration.limit(2), 0U);
+  EXPECT_GE(ration.limit(3), 10U);
+}
+
+TEST_F(TightRation, TakesBackWhatAnotherServerHoldsBeyondItsWant) {
+  keep_wanting({{0, 600}});
+  keep_wanting({});
+  keep_wanting({{1, 600}});
+  keep_wanting({{0, 480}, {1, 480}});
+  EXPECT_GE(ration.limit(0), 480U);
+  EXPECT_GE(ration.limit(1), 480U);
+}
+
+TEST_F(TightRation, ForgetsALargeWantThoughSmallOnesFollowIt) {
+  keep_wanting({{0, 900}});
+  keep_wanting({{0, 10}, {1, 600}});
+  EXPECT_GE(ration.limit(1), 600U);
+}
+
+TEST_F(TightRation, FreesALoweredLimitThoughItKeepsFalling) {
+  keep_wanting({{3, 900}});
+  for (std::uint64_t stored = 20; stored > 0; --stored, now += 100ms) {
+    reports[3] = {.server = 3, .committed_bytes = stored};
+    ration.want(0, 700, now);
+    ration.divide(kBudget, reports, now);
+  }
+  EXPECT_GE(ration.limit(0), 700U);
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ constexpr Duration kRecallPatience = 3s;
 constexpr Duration kRecallTriedFor = 30s;
 /// A server that still reports a released copy after this is having to keep it.
 constexpr Duration kDroppedWithin = 2s;
+constexpr Duration kShortageLoggedAfter = 5s;
 
 bool worth_recalling(std::uint64_t credit_bytes, std::uint64_t budget_bytes) {
   return credit_bytes > budget_bytes / 32;
@@ -308,6 +309,7 @@ void Allowances::send_allowance(const Server& server) {
 protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_t bytes) {
   auto [reason, recalling, uncounted] = obstacle(heap, server, bytes);
   if (reason.empty()) {
+    note_shortage(heap, server, bytes, uncounted ? "some shards' sizes are unknown" : "");
     // Room for a small allocation says nothing of a larger one, which it may be queued behind.
     if (bytes >= heap.refused_bytes) heap.refusals = {};
     if (uncounted) return protocol::HeapReply::room_uncounted();
@@ -324,10 +326,32 @@ protocol::HeapReply Allowances::refused(Heap& heap, Server& server, std::uint64_
   if (!is_fresh && oldest_report(pool_) >= first_refusal) hurry();
   const bool certain = is_fresh && refused_for >= (recalling ? kRecallPatience : kFullAfter) &&
                        !removal_.within(2 * kFullAfter, pool_.now);
-  if (certain) heap.found_full.extend(pool_.now);
+  if (certain) {
+    heap.found_full.extend(pool_.now);
+  } else {
+    note_shortage(heap, server, bytes, reason);
+  }
   // An owner that is told to try again will, however slow the pool has become.
   heap.refusals.expect_next_within(certain ? 1s : 10s);
   return {.verdict = certain ? Verdict::kPoolFull : Verdict::kRetry, .message = std::move(reason)};
+}
+
+void Allowances::note_shortage(const Heap& heap, const Server& server, std::uint64_t bytes,
+                               std::string_view reason) {
+  Streak& shortage = accounts_[server.id()].shortage;
+  const bool is_logged = shortage.length(pool_.now) >= kShortageLoggedAfter;
+  if (shortage.extend(pool_.now) < kShortageLoggedAfter || is_logged) return;
+  const auto cap = caps_.find(heap.id());
+  pool_.actions.events.push_back(fmt::format(
+      "allocations keep waiting for room on server {}: heap '{}' wants {}, the server has {} free "
+      "and may grant {}, {} is moving off it, and the pool has {} spare{}{}{}",
+      server.about.address, heap.record.name, format_bytes(bytes), format_bytes(room_on(server)),
+      format_bytes(excess(pool_ration_.limit(server.id()), server.committed_bytes())),
+      format_bytes(server.assigned.outgoing_bytes), format_bytes(pool_ration_.spare_bytes()),
+      cap == caps_.end()
+          ? ""
+          : ", of which that heap may take " + format_bytes(cap->second.ration.spare_bytes()),
+      reason.empty() ? "" : "; ", reason));
 }
 
 Allowances::Obstacle Allowances::obstacle(const Heap& heap, Server& server, std::uint64_t bytes) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <unordered_map>
 #include <variant>
 
@@ -79,6 +80,7 @@ class Allowances {
     std::uint64_t left_bytes = 0;                // Of the allowance, at the last round.
     std::optional<std::uint64_t> counted_drops;  // By that round.
     Instant dropping_until;  // Till then, its released copies are taken to be gone.
+    Streak shortage;         // Owners keep being told to wait for room there.
 
     const Usage* find(const Scope& scope) const;
   };
@@ -94,6 +96,9 @@ class Allowances {
   void send_allowance(const Server& server);
   Usage usage_of(const Scope& scope) const;
   Obstacle obstacle(const Heap& heap, Server& server, std::uint64_t bytes);
+  /// Logs why, once, if it has lasted.
+  void note_shortage(const Heap& heap, const Server& server, std::uint64_t bytes,
+                     std::string_view reason);
 
   Pool& pool_;
   Balancer& balancer_;

@@ -1,6 +1,7 @@
 #include "coordinator/placement/ration.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/check.hpp"
@@ -13,44 +14,60 @@ constexpr Duration kUsageReportLag = 2 * std::chrono::milliseconds(protocol::kHe
 
 }  // namespace
 
+void Ration::Claims::add(std::uint64_t bytes, Instant now) {
+  until_[bytes] = now + kUsageReportLag;
+}
+
+void Ration::Claims::lapse(Instant now) {
+  std::erase_if(until_, [&](const auto& claim) { return now >= claim.second; });
+}
+
+std::uint64_t Ration::Claims::largest(std::uint64_t most_bytes) const {
+  const auto above = until_.upper_bound(most_bytes);
+  return above == until_.begin() ? 0 : std::prev(above)->first;
+}
+
 void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& demands, Instant now) {
   std::map<protocol::ServerId, Share> earlier = std::exchange(shares_, {});
   std::uint64_t committed = 0;
   std::uint64_t claimed = 0;
-  std::uint64_t wanted = 0;
   double room = 1;
   for (const Demand& demand : demands) {
-    Share& share = shares_[demand.server] = earlier[demand.server];
-    if (now >= share.claimed_until) share.claimed = share.limit;
-    if (now >= share.wanted_until) share.wanted = 0;
+    Share& share = shares_[demand.server] = std::move(earlier[demand.server]);
+    share.lowered.lapse(now);
+    share.wants.lapse(now);
+    share.claimed = std::max(share.limit, share.lowered.largest());
     committed += demand.committed_bytes;
     claimed += std::max(share.claimed, demand.committed_bytes);
-    wanted += share.wanted;
     room += static_cast<double>(demand.room_bytes);
   }
   spare_bytes_ = excess(budget_bytes, committed);
   std::uint64_t unclaimed = excess(budget_bytes, claimed);
-  const double part = std::min(1.0, static_cast<double>(excess(spare_bytes_, wanted)) / 2 / room);
+  std::uint64_t unowed = spare_bytes_;
+  std::vector<std::pair<Demand, std::uint64_t>> in_turn;
+  in_turn.reserve(demands.size());
+  for (const Demand& demand : demands) {
+    const Claims& wants = shares_[demand.server].wants;
+    unowed -=
+        in_turn.emplace_back(demand, wants.largest(std::min(unowed, demand.room_bytes))).second;
+  }
+  std::ranges::stable_partition(in_turn, [](const auto& turn) { return turn.second > 0; });
+  const double part = std::min(1.0, static_cast<double>(unowed) / 2 / room);
 
-  std::vector<Demand> in_turn = demands;
-  std::ranges::stable_partition(in_turn,
-                                [&](const Demand& d) { return shares_[d.server].wanted > 0; });
-  for (const Demand& demand : in_turn) {
+  for (const auto& [demand, owed] : in_turn) {
     Share& share = shares_[demand.server];
     const auto fair = static_cast<std::uint64_t>(part * static_cast<double>(demand.room_bytes));
-    const std::uint64_t due = std::min(fair + share.wanted, demand.room_bytes);
+    const std::uint64_t due = std::min(fair + owed, demand.room_bytes);
     const std::uint64_t has = excess(share.limit, demand.committed_bytes);
     // Limits are left alone while they are about right, so that a steady pool sends nothing.
-    if (has > due + due / 2) {
+    if (has > due + (due - owed) / 2) {
+      share.lowered.add(share.limit, now);
       share.limit = demand.committed_bytes + due;
-      share.claimed_until = now + kUsageReportLag;
-    } else if (claimed <= budget_bytes &&
-               (has < due - due / 4 || has < std::min(share.wanted, due))) {
+    } else if (claimed <= budget_bytes && (has < due - due / 4 || has < owed)) {
       const std::uint64_t held = std::max(share.claimed, demand.committed_bytes);
       share.limit = std::min(demand.committed_bytes + due, held + unclaimed);
       FARHEAP_CHECK(excess(share.limit, held) <= unclaimed);
       unclaimed -= excess(share.limit, held);
-      share.claimed = std::max(share.claimed, share.limit);
     }
   }
   unsold_bytes_ = 0;
@@ -59,9 +76,7 @@ void Ration::divide(std::uint64_t budget_bytes, const std::vector<Demand>& deman
 }
 
 void Ration::want(protocol::ServerId server, std::uint64_t bytes, Instant now) {
-  Share& share = shares_[server];
-  share.wanted = std::max(share.wanted, bytes);
-  share.wanted_until = now + kUsageReportLag;
+  shares_[server].wants.add(bytes, now);
 }
 
 void Ration::lower(protocol::ServerId server, std::uint64_t bytes) {

@@ -3,6 +3,9 @@
 // A lowered limit stays claimed until the server's reports can show what it used of it, and a limit
 // rises only out of what nobody claims. So the limits in force never add up to more than the
 // budget. Half of the spare bytes stay unclaimed, for whichever server runs short first.
+//
+// Wants are met whole or not at all, in the same order in every ration, and the other limits give
+// way. Otherwise several could each hold a part of the spare bytes, and all wait for the rest.
 #pragma once
 
 #include <cstdint>
@@ -36,12 +39,23 @@ class Ration {
   std::uint64_t unsold_bytes() const { return unsold_bytes_; }
 
  private:
+  /// Amounts that each count for as long as a report can take. None prolongs a larger one.
+  class Claims {
+   public:
+    void add(std::uint64_t bytes, Instant now);
+    void lapse(Instant now);
+    /// Zero if there is none of at most that size.
+    std::uint64_t largest(std::uint64_t most_bytes = UINT64_MAX) const;
+
+   private:
+    std::map<std::uint64_t, Instant> until_;
+  };
+
   struct Share {
     std::uint64_t limit = 0;
     std::uint64_t claimed = 0;  // The highest limit that the server may still be acting on.
-    Instant claimed_until;
-    std::uint64_t wanted = 0;
-    Instant wanted_until;
+    Claims lowered;
+    Claims wants;
   };
 
   std::map<protocol::ServerId, Share> shares_;

@@ -1,4 +1,9 @@
 // A large value in a pool that has room for little more than its two copies.
+#include <algorithm>
+#include <functional>
+#include <random>
+#include <vector>
+
 #include "base/units.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -41,6 +46,51 @@ TEST_P(LargePut, WaitsForAServerThatIsLateToReportAFree) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shares, LargePut, ::testing::Values(45, 55, 65, 75, 85));
+
+/// The parameter chooses the values' sizes.
+class RivalLoads : public Hazard, public ::testing::WithParamInterface<int> {
+ protected:
+  struct Load {
+    Owner* owner = nullptr;
+    Key next = 0;
+    std::size_t most_bytes = 0;
+    Ticket write;
+    Instant asked_at;
+
+    bool is_refused() const { return write && write->outcome == Outcome::kPoolFull; }
+  };
+};
+
+TEST_P(RivalLoads, EachGetRoomOrAreToldThatThereIsNone) {
+  start({.servers = 4,
+         .shards = 64,
+         .capacity_bytes = 4 * kMiB,
+         .page_bytes = 64 * kKiB,
+         .rebalance = true});
+  std::mt19937_64 dice(GetParam());
+  std::vector<Load> loads;
+  for (const std::size_t most_bytes : {256 * kKiB, 256 * kKiB, 256 * kKiB, kKiB}) {
+    Owner& loader = sim.start_owner({.heap = fmt::format("load{}", loads.size()), .timeout = 60s});
+    ASSERT_TRUE(eventually([&] { return loader.opened() == Outcome::kOk; }));
+    loads.push_back({&loader, static_cast<Key>(1'000'000 * (loads.size() + 1)), most_bytes});
+  }
+  while (!std::all_of(loads.begin(), loads.end() - 1, std::mem_fn(&Load::is_refused))) {
+    for (Load& load : loads) {
+      if (load.is_refused()) continue;
+      if (load.write && !load.write->paid) {
+        ASSERT_LT(world.now() - load.asked_at, 30s);
+        continue;
+      }
+      // Values that are not yet evicted keep their credit.
+      const Duration dirty_for = dice() % 2 == 0 ? 200s : 0s;
+      load.write = load.owner->write({{load.next++, 20 + (dice() % load.most_bytes)}}, dirty_for);
+      load.asked_at = world.now();
+    }
+    world.run_for(std::chrono::milliseconds(1 + (dice() % 60)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, RivalLoads, ::testing::Range(0, 24));
 
 }  // namespace
 }  // namespace farheap::sim
