@@ -6,4 +6,6 @@
 
 **Cause.** By reading, the leader had answered the waiter with "try again", and the program was then cut off. A waiter keeps that answer as its refusal (`credit_waiters.cpp`), and throws it at its timeout.
 
-**Fix.** None was tried. It has no test.
+**Fix.** None was tried. Within so short a timeout the program cannot tell a cut link from an answer that is on its way.
+
+**Test.** `Credit.KnownBugAnOwnerThatIsCutOffWhileItWaitsIsToldThatThePoolIsFull`, which is expected to fail.

@@ -283,6 +283,20 @@ TEST_F(Credit, ThatOneMemberHasGrantedIsNotAskedOfTheQuotaAgain) {
   EXPECT_EQ(await(owner->write({{kKeys + 1, kMiB / 2}})), Outcome::kPoolFull);
 }
 
+// Expected to fail: journal/bugs/cut-off-program-gets-pool-full.md.
+TEST_F(Credit, KnownBugAnOwnerThatIsCutOffWhileItWaitsIsToldThatThePoolIsFull) {
+  start({.servers = 2, .shards = 1}, {.timeout = 1s});
+  set_quota(5 * kMiB);
+  world.run_for(2s);
+  sim.network.block(coordinator_address(0), server_address(1));
+  const Ticket write = owner->write({{kKeys, 2 * kMiB}});
+  world.run_for(200ms);
+  heal();
+  sim.network.block(owner->address(), "*");
+  const Outcome outcome = await(write);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kPoolFull), "outcome");
+}
+
 TEST_F(Credit, AHurriedWriteWaitsForAnAllowanceThatIsOnItsWay) {
   start({.servers = 2, .shards = 1});
   set_quota(5 * kMiB);
