@@ -30,6 +30,10 @@ that locks its memory late, after much churn, still gets the holes filled once.
 The second half was found only by reading the manual: `MADV_DONTNEED` fails on locked pages, and we ignored its result. The
 index and the filter of evicted keys count on released memory reading as zero.
 
+Its test allows 160 MiB for a budget of 128. On crowded cores, 72 runs took 149.8 to 158.6 MiB, with a median of 153.1. Beside the arena, the fixed
+mappings take about 17 MiB, and the largest has the 8 MiB of a thread's stack. `malloc` takes 7 to 11. A smaller stack would give the test more
+slack, and was not tried: a program's thread-local variables come out of it.
+
 ## Containers
 
 A container's local state was 2.5 KiB, mostly a line of counters for each of 32 threads, and stayed until the heap closed.
