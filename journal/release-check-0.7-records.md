@@ -1,0 +1,159 @@
+# The closing check of 0.7: records
+
+A model that wrote none of the code ran these. Clients use only the public API, and record each call before they make it. A checker of its own judges the record.
+Each node has its own network namespace, and each disk and flash file its own ext4, so cuts and power cuts are the kernel's.
+[The patch](release-check-0.7-records.patch) makes the whole rig in an empty folder, and its README lists the scenarios' words.
+
+No run has shown lost data or a wrong answer. The pass on the final commit is still to come.
+
+## The promises
+
+| Promise | Checked by | Words |
+|---|---|---|
+| P1: one failure loses nothing saved, and an object that is not local is saved | Each later owner must find every write that a flush or an eviction covered. `DataLost` is a violation. | `servers`, `rack`, `corrupt`, `polite` |
+| P2: a process reads its latest write | Each key of twelve containers is a linearizable register, through plain calls, tasks, groups, pipelines, loops and scans. A call that threw never shows. | All |
+| P3: a flush survives a crash | As P1, after `SIGKILL`, `close` and `exit` | `crash` |
+| P4: a full pool throws, and drops nothing | A second heap fills the pool. `PoolFull` with room left is a violation. | `full`, `quota` |
+| P5: a miss takes under 5 s in a failover | The longest miss of owners and readers, in each run with one fault at a time. There `Unavailable` is a violation too. | `servers`, `leader` |
+| P5: local objects never wait | A thread times a local object. **It is only reported,** since a loaded machine stops any thread for as long. | All |
+| After a crash, groups are whole and in order, containers are valid, and no pointer dangles | The next owner reads everything | `crash`, `steps` |
+| A clone or an export is one instant | It is judged as a restart at some instant of the call | `clone`, `keep` |
+| A handover saves all, and a takeover fences | The same, and no call of the old owner succeeds after the new open | `handover`, `fence` |
+| New: silence never takes a heap, and a crash frees it | An open or a request for a handover must fail beside a paused or cut-off owner. `HeapInUse` after a crash in a healthy pool is a violation. | `intruder`, `crash` |
+| New: etcd comes back old or empty | Nothing is lost after `pool recover`. A pool that asks for it with a sound etcd is a violation. | `etcd`, `oldetcd` |
+| Power cuts, and an old, empty, full, failed or hung disk lose nothing | As P1 | `blackout`, `storm`, `swap`, `sickdisk` |
+| Beyond one failure, an error and never an old value | The same checks, with `DataLost` or `Unavailable` allowed | `two`, `forget`, `quake`, `twin` |
+| New: one pipeline's or loop's visits of a key, and those of `find_many`, `update_many` and `put_many`, are in order | Each must see the one before it, though their times overlap. `PartlyDone` must count the steps. | `order` |
+| New: an object that a server sent unasked is the latest | Chains are walked while their nodes are changed and evicted, and their leaves freed | `links` |
+| New: a version never changes, an open gives the current one, and a refused `publish` never shows | Every read must match its version's build, which overwrote a saved draft. A reader's write must throw. | `readers` |
+| New: a version stays while it has readers, and then goes | `Fenced` is allowed only after the lease. One version must be left at the end. | `lapse` |
+| New: flash changes no answer, and one drive's damage or end loses nothing | Bits are flipped in the file, and pages zeroed, misplaced and put back to older contents. Scattered damage must not end the server. | `flash`, `spill`, `rot`, `rotall`, `drive` |
+| New: slow disks delay no read, and equally slow ones get no server replaced | Misses take under 5 s while syncs take up to 7 s, and the leader's log condemns nobody | `slowdisk`, `lag` |
+
+Not checked here: `fork`, pointers between heaps, `collect`, agents, queries on frames, Python, a reader's temporaries, the limits on readers, sealed and disputed heaps, reboots, key rotation and upgrades.
+A flash drive's hang stops only its writes. The extra faults of [the last release's check](release-check-0.6-records.md#records), such as `reboot` and `double`, were not kept with its rig.
+
+## Planted faults
+
+Three were planted in the product, in a copy of f4c80f74, and one in the disks.
+
+| Fault | Run | What the check said |
+|---|---|---|
+| A keeper runs a visit before its turn | 71060 | `visit_order`, 616 times |
+| A followed object is taken though it has left local memory since the request | 71061 | `stale_read` 6 times, `lost_update`, and `NotFound` for a freed leaf |
+| A record on flash is used though its checks fail | 71062 | `torn_value`, 111 times, and copies that differ |
+| Disks confirm syncs that they never make, and lose power | 71037 | The run failed, but with no wrong answer: the pool would not open the heap on those disks. |
+
+The others were planted in the records of 71002 and 71003, and each was caught: a lost write, a stale read, a failed write that shows, a gap in a queue, a stale clone, a flipped value, a stale followed node,
+a visit out of order in a pipeline, a loop and a batch call, another version's value, a key that a version's loop lacks, an old version from an open, a refused version that shows, and a version that is removed under its reader.
+
+## Changes to what the check allows
+
+| Change | The manual's words |
+|---|---|
+| After a crash beside another fault, `HeapInUse` is answered with `heap release` | An owner whose end its servers could not see "counts as silent". |
+| A paused or cut-off owner is replaced with `replace_silent_owner_after`, and no longer by a plain request for a handover | "Silence never takes a heap." |
+| After 71065: where a swap with a nested `update`'s field is followed by `PoolFull`, the `UsageError` counts as that nested error | For "a variable that has since been assigned or ended", `update` "throws `UsageError` with their IDs and the first error nested in it". |
+| After 71017: the new check on slow disks reads the leader's log, and not the count of degraded shards | "A server is replaced only if". That count also rises while an owner complains or a heartbeat is late, and the log showed no replacement. |
+
+## Found
+
+**A flush can take half a minute with disks and groups.** [The last check](release-check-0.6-records.md#records) saw this too. No promise bounds that time, but in 71020 two handovers were refused after 33 s, and in 71029 a takeover fenced its owner after 30 s.
+It needs no fault. With 15 ms added to each sync, a budget of 96 MiB and about 25 tasks that evict, an eviction took 2 to 5 s, and a flush up to 15 and 26 s (71040, 71041). Without groups that was 8 s (71042), and with only two plain threads 1 s (71038, 71039). All ran at a load of 150.
+By reading, each eviction or flush seals a batch of its own. Batches with groups go one at a time, at three or four syncs each, and are never merged.
+
+**The manual said that a stepped call throws `PartlyDone`.** `PoolFull` and others keep their type, with the earlier steps made. 0513201d corrects the text.
+
+## Every run
+
+Each ran once. *Load* is the machine's load average at the end, on 32 cores. Times are the longest, in seconds. A miss may pass 5 s only beyond one fault.
+
+### First pass, on f4c80f74
+
+| Scenario and seed | Load | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|---|
+| `crash+handover+clone+readers+links` 71001 | 62 | 0.0 | 0 | 0.00 | 0.0 | Void: the rig's publisher stored a value that was too large |
+| `crash+handover+clone+readers+links` 71002 | 80 | 0.9 | 23 | 0.09 | 1.9 | Held |
+| `spill+rot+order+crash` 71003 | 80 | 0.6 | 3 | 0.19 | 1.6 | Held |
+| `flash+servers+links+readers` 71004 | 78 | 0.6 | 3 | 0.12 | 6.7 | Held |
+| `links+servers+crash` 71005 | 69 | 0.7 | 71 | 0.07 | 0.6 | Held |
+| `slowdisk+readers+crash` 71006 | 78 | 0.0 | 0 | 0.00 | 0.0 | Void: the rig never ran `pool init` for servers with disks |
+| `etcd+crash+handover+clone+readers` 71007 | 68 | 3.0 | 72 | 0.06 | 3.3 | Held |
+| `leader+handover+fence+clone+intruder+readers` 71008 | 85 | 1.8 | 42 | 0.10 | 1.3 | Held |
+| `spill+drive+links+crash` 71009 | 87 | 0.4 | 8 | 0.06 | 2.1 | Held |
+| `sickdisk+crash+readers` 71010 | 119 | 0.0 | 0 | 0.00 | 0.0 | Void: the rig never ran `pool init` for servers with disks |
+| `storm+crash+clone+readers+spill` 71011 | 123 | 0.0 | 0 | 0.00 | 0.0 | Void: the rig never ran `pool init` for servers with disks |
+| `order+servers+handover` 71012 | 113 | 2.8 | 87 | 0.12 | 1.0 | Held |
+| `two+crash+clone+readers` 71013 | 173 | 0.8 | 8 | 0.63 | 0.1 | Held |
+| `steps+crash+rapid+servers+clone` 71014 | 165 | 0.4 | 8 | 0.61 | 2.3 | Held |
+| `full+kill+crash+handover+order` 71015 | 158 | 0.7 | 6 | 0.24 | 2.3 | Held |
+| `quake+slow+crash+handover+links+readers` 71016 | 166 | 1.0 | 3 | 5.05 | 2.5 | Held |
+| `slowdisk+readers+crash` 71017 | 190 | 0.7 | 0 | 0.34 | 0.0 | **Failed,** by a wrong check of the rig's: see above |
+| `sickdisk+crash+readers` 71018 | 193 | 1.0 | 4 | 0.32 | 2.2 | Held |
+| `storm+crash+clone+readers+spill` 71019 | 173 | 0.5 | 0 | 10.92 | 0.0 | Held |
+| `servers+disk+crash+handover+clone+readers` 71020 | 145 | 1.2 | 96 | 0.73 | 31.5 | Held |
+| `flash+rot+disk+crash+clone+readers` 71021 | 143 | 1.0 | 3 | 0.67 | 0.8 | Held |
+| `spill+rotall+crash+links` 71022 | 145 | 0.2 | 8 | 2.00 | 1.4 | Held |
+| `storm+olddisk+oldetcd+idle+crash` 71023 | 148 | 0.3 | 6 | 5.29 | 0.1 | Held |
+| `forget+disk+crash+clone` 71024 | 153 | 0.5 | 15 | 4.56 | 1.9 | Held |
+| `twin+slow+crash+links+readers` 71025 | 154 | 1.0 | 4 | 4.10 | 0.5 | Held |
+| `rack+crash+clone+keep+readers` 71026 | 153 | 1.1 | 15 | 0.47 | 1.2 | Held |
+| `swap+disk+leader+crash+readers` 71027 | 153 | 0.8 | 4 | 0.65 | 8.8 | Held |
+| `short+outage+pause+crash+handover+order` 71028 | 159 | 1.7 | 4 | 0.21 | 1.9 | Held |
+| `stop+disk+control+handover+readers` 71029 | 138 | 1.9 | 32 | 0.31 | 15.8 | Held |
+| `corrupt+crash+clone+readers` 71030 | 143 | 1.5 | 7 | 0.13 | 2.5 | Held |
+| `blackout+crash+steps+flash` 71031 | 138 | 0.1 | 0 | 0.06 | 0.0 | Held |
+| `mayhem+idle+crash` 71032 | 148 | 0.5 | 255 | 5.13 | 1.1 | Held |
+| `lag+crash+readers` 71033 | 132 | 3.1 | 12 | 0.09 | 20.1 | Held |
+| `huge+servers+crash+clone+spill` 71034 | 138 | 0.6 | 90 | 0.79 | 2.1 | Held |
+| `full+stay+flash+servers+crash` 71035 | 115 | 0.8 | 152 | 0.22 | 1.1 | Held |
+| `quota+servers+crash+order` 71036 | 113 | 4.2 | 744 | 0.26 | 0.9 | Held |
+| `liar+blackout+crash` 71037 | 157 | 0.0 | 1 | 0.02 | 0.4 | Failed, as planted |
+| `drag` 71038 | 163 | 0.1 | 29 | 0.07 | 1.0 | Held |
+| `drag` 71039 | 159 | 0.1 | 23 | 0.06 | 0.9 | Held |
+| `drag` 71040 | 148 | 0.2 | 3 | 0.06 | 14.9 | Held |
+| `drag` 71041 | 148 | 0.2 | 27 | 0.09 | 25.9 | Held |
+| `drag` 71042 | 146 | 0.3 | 98 | 0.05 | 8.0 | Held |
+| `readers+lapse+kill` 71043 | 121 | 4.3 | 339 | 1.89 | 5.1 | Held |
+| `links+cut+pause+slow` 71044 | 148 | 0.1 | 10 | 0.34 | 16.0 | Held |
+| `storm+oldetcd+readers+idle` 71045 | 148 | 0.6 | 116 | 6.75 | 6.1 | Held |
+| `full+readers+servers` 71046 | 96 | 4.4 | 97 | 0.15 | 1.4 | Held |
+| `slowdisk+crash+order` 71047 | 87 | 2.6 | 17 | 0.05 | 7.4 | Held |
+| `links+quake+fast` 71048 | 84 | 2.1 | 434 | 1.53 | 2.6 | Held |
+| `order+fast+servers+fence` 71049 | 90 | 2.1 | 35 | 0.06 | 2.6 | Held |
+| `spill+rot+stop+readers` 71050 | 89 | 1.8 | 539 | 0.17 | 3.5 | Held |
+| `spill+quake+handover+clone` 71051 | 97 | 1.2 | 48 | 5.28 | 8.5 | Held |
+| `etcd+readers+clone+keep+disk` 71052 | 116 | 3.4 | 16 | 0.09 | 2.3 | Held |
+| `outage+intruder+leader+crash+readers` 71053 | 109 | 2.5 | 68 | 0.08 | 0.8 | Held |
+| `forget+readers+crash` 71054 | 112 | 1.6 | 109 | 4.25 | 0.2 | Held |
+| `spill+rot+polite+clone+keep` 71055 | 101 | 1.9 | 14 | 0.10 | 6.8 | **Failed:** scattered damage ended a flash server. That bug was known, and 8e9ac64e mends it. |
+| `corrupt+polite+readers` 71056 | 107 | 2.4 | 1202 | 0.12 | 1.1 | Held |
+| `spill+rot+polite+readers+crash+disk` 71057 | 105 | 2.0 | 10 | 0.19 | 3.2 | Held |
+| `spill+rot+polite+idle` 71058 | 107 | 0.1 | 134 | 0.04 | 0.0 | Held |
+| `links+swap+disk+clone` 71059 | 106 | 1.5 | 955 | 0.05 | 1.4 | Held |
+| `sickdisk+handover+clone+order` 71063 | 103 | 8.0 | 90 | 0.04 | 5.6 | Held |
+| `big+kill+crash+flash` 71064 | 81 | 1.5 | 121 | 0.11 | 0.9 | Held |
+| `full+servers+crash+handover+steps` 71065 | 92 | 1.1 | 592 | 0.04 | 1.4 | **Failed:** six `UsageError`s that the manual allows: see above |
+| `drive+flash+readers+handover` 71066 | 83 | 5.4 | 1189 | 0.06 | 0.8 | Held |
+
+### On the product with planted faults
+
+| Scenario and seed | Load | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|---|
+| `order` 71060 | 112 | 0.1 | 0 | 0.07 | 0.0 | Failed, as planted |
+| `links+fast+cut` 71061 | 116 | 0.5 | 8 | 0.06 | 3.2 | Failed, as planted |
+| `spill+rot` 71062 | 111 | 0.7 | 106 | 0.06 | 0.1 | Failed, as planted |
+
+### Second pass, on aedff89b
+
+| Scenario and seed | Load | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|---|
+| `servers+crash+handover+clone+order` 72001 | 70 | 6.3 | 185 | 0.11 | 2.1 | Held |
+| `spill+rot+polite+clone+keep` 72002 | 64 | 1.6 | 118 | 0.11 | 2.8 | Held |
+| `servers+disk+crash+links+readers` 72003 | 70 | 3.6 | 14 | 0.13 | 4.4 | Held |
+| `full+servers+crash+handover+steps` 72004 | 49 | 1.7 | 664 | 0.30 | 2.4 | Held |
+| `huge+quake+crash+clone` 72005 | 49 | 2.2 | 239 | 0.88 | 2.9 | Held |
+| `storm+crash+clone+flash` 72006 | 48 | 2.0 | 158 | 3.08 | 1.6 | Held |
+| `corrupt+crash+clone+huge` 72007 | 43 | 3.0 | 439 | 0.36 | 0.4 | Held |
+| `twin+crash+rapid+fast` 72008 | 43 | 2.3 | 91 | 2.36 | 0.2 | Held |
+| `spill+rot+crash+readers` 72009 | 45 | 4.7 | 220 | 0.11 | 1.1 | Held |
