@@ -19,6 +19,11 @@ constexpr std::size_t kPageBytes = 4 * kKiB;
 // Addresses cost nothing, and plenty of them keep large blocks from running out of gaps.
 constexpr std::size_t kLargeAddressesPerByte = 4;
 constexpr Duration kLongestClosing = std::chrono::milliseconds(100);
+// Charges come and go, as the outbox's loans do, and one that meets a full budget costs a page: to
+// empty it, to stop every core, and to fault it in again. So this share is not faulted in ahead of
+// need, unless spare segments are nearly gone. See journal/leaving-pages-alone.md.
+constexpr std::int64_t kBudgetBytesPerUntouchedByte = 64;
+constexpr std::size_t kFewSpareSegments = 8;
 
 std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
@@ -131,8 +136,10 @@ bool Arena::wants_segments_locked() const {
   const std::size_t wanted =
       std::max(std::min<std::size_t>(used / 4, 32), std::min<std::size_t>(used / 8, 256));
   const std::size_t next_bytes = segments_.next_uncommitted_bytes();
-  return segments_.spare_count() < wanted && next_bytes != 0 &&
-         limit_ - committed_ >= cost(next_bytes);
+  const std::size_t spare = segments_.spare_count();
+  const std::int64_t untouched =
+      spare < kFewSpareSegments ? 0 : limit_ / kBudgetBytesPerUntouchedByte;
+  return spare < wanted && next_bytes != 0 && limit_ - committed_ - untouched >= cost(next_bytes);
 }
 
 bool Arena::prepare_segments(FunctionRef<void(Block)> also_prepare) {
