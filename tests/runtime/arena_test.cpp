@@ -56,5 +56,27 @@ TEST_F(ArenaTest, ItBreaksPagesAtOnceIfItIsFarOverItsLimit) {
   EXPECT_LE(arena_.committed_bytes(), arena_.limit_bytes() + kHugePageBytes);
 }
 
+TEST(ArenaPagesTest, AChargeThatComesAndGoesCostsNoPages) {
+  constexpr std::size_t kLimitBytes = 256 * kMiB;
+  constexpr std::int64_t kLoanBytes = 3 * kMiB;
+  Arena arena(kLimitBytes);
+  const auto prepare = [&] {
+    while (arena.prepare_segments([](Block) {})) {
+    }
+  };
+  while (arena.take_segment(12 * kMiB)) {
+  }
+  prepare();
+  const std::size_t committed = arena.committed_bytes();
+  arena.charge(kLoanBytes);
+  EXPECT_EQ(arena.committed_bytes(), committed + kLoanBytes);
+  EXPECT_EQ(arena.closing_page().bytes, 0U);
+  arena.charge(-kLoanBytes);
+
+  // The rest is still faulted in before it is needed.
+  while (arena.take_segment(kMiB)) prepare();
+  EXPECT_GT(arena.committed_bytes(), kLimitBytes - kHugePageBytes - kMiB);
+}
+
 }  // namespace
 }  // namespace farheap::runtime

@@ -107,6 +107,58 @@ TEST_F(IndexFitterTest, AnInsertThatStillHasRoomLeavesLateMemoryToOthers) {
   EXPECT_EQ(fitter_.bytes(), bytes);
 }
 
+class SlowlyFilledIndexTest : public IndexFitterTest {
+ protected:
+  void SetUp() override {
+    while (count_ < 500'000) insert(count_++);
+    settle();
+    settle();
+    crowd_budget();
+    while (store_.index.load() > 0.42) {
+      for (int each = 0; each < 1000; ++each) ASSERT_TRUE(erase(--count_));
+    }
+    settle();
+    while (count_ % 1000 != 0 || store_.index.load() < 0.51) insert(count_++);
+    fitter_.step(Clock::now() + 2h);
+    ASSERT_TRUE(fitter_.has_work());
+  }
+
+  std::uint32_t count_ = 0;
+};
+
+TEST_F(SlowlyFilledIndexTest, ItTakesOnePieceOfMemoryForEachStep) {
+  EXPECT_TRUE(fitter_.fit_memory());
+  EXPECT_FALSE(fitter_.fit_memory());
+  fitter_.step(Clock::now() + 2h);
+  EXPECT_TRUE(fitter_.fit_memory());
+  settle();
+  EXPECT_LT(store_.index.load(), 0.45);
+  while (count_ != 0) ASSERT_TRUE(erase(--count_));
+}
+
+TEST_F(SlowlyFilledIndexTest, InsertsGrowItOnlyOnceItHasFilledFurther) {
+  const std::size_t slots = store_.index.slots();
+  while (fitter_.fit_memory()) fitter_.step(Clock::now() + 2h);
+  // The last of those steps has moved a partition or two, but not this one.
+  const auto middle_home = [this] { return &store_.index.home_of(std::uint64_t{128} << 24); };
+  const Index::Bucket* const home = middle_home();
+  int calls = 0;
+  for (std::uint32_t passing = 10'000'000; calls < 300; ++passing) {
+    insert(passing);
+    calls += store_.index.is_crowded() ? 1 : 0;
+    fitter_.help(false);
+    ASSERT_TRUE(erase(passing));
+  }
+  EXPECT_EQ(middle_home(), home);
+
+  while (fitter_.has_work()) {
+    ASSERT_TRUE(Index::Locked(store_.index, hash_of(count_)).insert(content_of(count_)));
+    ++count_;
+    fitter_.help(false);
+  }
+  EXPECT_GT(store_.index.slots(), slots);
+}
+
 TEST_F(IndexFitterTest, GrowthLeavesMissesTheirReserve) {
   std::uint32_t count = 0;
   while (count < 500'000) insert(count++);

@@ -171,13 +171,11 @@ void Index::for_each(std::size_t partition, FunctionRef<void(Entry&)> visit) {
   }
 }
 
-double Index::load() const {
-  constexpr std::size_t kPartitions = 16;
+double Index::load_of(std::size_t count, std::size_t stride) const {
   constexpr std::uint32_t kBucketsEach = 64;
   std::size_t slots = 0;
   std::size_t empty = 0;
-  for (std::size_t partition = 0; partition < partitions();
-       partition += partitions() / kPartitions) {
+  for (std::size_t partition = 0; partition < count * stride; partition += stride) {
     const Table table = unpack(tables_[partition].load());
     for (const Bucket& bucket : std::span(table.buckets, std::min(table.size, kBucketsEach))) {
       slots += kBucketSlots;

@@ -231,10 +231,12 @@ class Index {
   /// Whether an insert has had to go far since the last call.
   bool take_crowded() { return is_crowded() && crowded_.exchange(false); }
   bool is_crowded() const { return crowded_.load(std::memory_order_relaxed); }
+  /// The share of slots in use, from a sample.
+  double load() const { return load_of(16, partitions() / 16); }
+  /// The same in the partitions that a growth moves last.
+  double load_of_first() const { return load_of(4, 1); }
 
   /// The rest are for the one thread at a time that resizes the table.
-  /// The share of slots in use, from a sample.
-  double load() const;
   std::uint32_t most_partition_buckets() const { return most_partition_buckets_; }
   /// Gives a partition this many buckets, or more if it needs them, but then no more than it has.
   /// No other partition may lie there. Returns the bucket after its last.
@@ -320,6 +322,7 @@ class Index {
     }
     return nullptr;
   }
+  double load_of(std::size_t count, std::size_t stride) const;
   Table freeze(std::size_t partition);
   void thaw(std::size_t partition, Table table);
   void wait_for_thaw(std::uint64_t hash) const;

@@ -29,6 +29,15 @@ constexpr Duration kPauseForLateGrowth = 100us;
 // Each step is followed by a rest of this many times its length.
 constexpr int kRestPerWork = 2;
 
+// A hasty growth in a full budget makes queries late. See journal/leaving-pages-alone.md.
+constexpr std::size_t kLeastBucketsForLeisure = std::size_t{1} << 15;
+// The table must have taken this long to fill from this load. Looks may be a second apart.
+constexpr Duration kLeastTimeToFillSlowly = 1500ms;
+constexpr double kRoomyLoad = 0.45;
+constexpr double kMostLoadAtLeisure = 0.57;
+constexpr Duration kLeisureBetweenMoves = 4ms;
+constexpr Duration kLeisureBetweenTakes = 16ms;
+
 // It does not sleep, since a virtual core that has gone idle can take milliseconds to wake.
 void pause_for_late_growth() {
   for (const Instant end = Clock::now() + kPauseForLateGrowth; Clock::now() < end;) sched_yield();
@@ -51,15 +60,32 @@ void IndexFitter::step(Instant now) {
   if (now < next_step_ && has_work() == was_resizing_ && !has_grown) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
-  advance(false);
+  end_leisure_if_load_has_moved();
+  advance(false, now);
+  has_taken_since_step_ = false;
   committed_at_last_step_ = committed;
   const Instant done = Clock::now();
   was_resizing_ = has_work();
-  next_step_ = done + (was_resizing_ ? kRestPerWork * (done - now) : kTimeBetweenLooks);
+  next_step_ = done + rest_after(done - now);
+}
+
+Duration IndexFitter::rest_after(Duration work) const {
+  if (!has_work()) return kTimeBetweenLooks;
+  if (!is_at_leisure_) return kRestPerWork * work;
+  return paid_buckets_ < buckets_to_hold_ ? kLeisureBetweenTakes : kLeisureBetweenMoves;
+}
+
+// It needs no lock, which is held across page faults. A race can only end the leisure early.
+void IndexFitter::end_leisure_if_load_has_moved() {
+  if (!is_at_leisure_) return;
+  const double load = store_.index.load_of_first();
+  if (load < kFittedLoad || load >= kMostLoadAtLeisure) is_at_leisure_ = false;
 }
 
 void IndexFitter::help(bool found_no_room) {
   if (!store_.index.take_crowded() && !found_no_room) return;
+  found_no_room ? void(is_at_leisure_ = false) : end_leisure_if_load_has_moved();
+  if (is_at_leisure_) return;
   std::unique_lock lock(mutex_, std::defer_lock);
   const bool lacks_memory = has_work() && paid_buckets_ < buckets_to_hold_;
   if ((lacks_memory && !found_no_room) || !lock.try_lock()) {
@@ -70,7 +96,7 @@ void IndexFitter::help(bool found_no_room) {
   const Instant now = Clock::now();
   if (!has_work() && !found_no_room && now < helped_at_ + kTimeBetweenHelpersLooks) return;
   helped_at_ = now;
-  advance(found_no_room);
+  advance(found_no_room, now);
 }
 
 bool IndexFitter::fit_memory() {
@@ -86,11 +112,12 @@ bool IndexFitter::fit_memory() {
                                     std::int64_t{kBucketsToTakeAtOnce * sizeof(Index::Bucket)};
   if (!has_memory_to_fit() || store_.arena.room() < needed_bytes) return false;
   take_memory();
+  has_taken_since_step_ = true;
   return true;
 }
 
-void IndexFitter::advance(bool must_grow) {
-  if (!has_work()) return plan(must_grow);
+void IndexFitter::advance(bool must_grow, Instant now) {
+  if (!has_work()) return plan(must_grow, now);
   if (paid_buckets_ < buckets_to_hold_) {
     if (must_grow) take_memory();  // The caller has to wait for it anyway.
     return;
@@ -99,13 +126,15 @@ void IndexFitter::advance(bool must_grow) {
        buckets += most_buckets_) {
     move_partition();
   }
+  roomy_at_ = now;
 }
 
-void IndexFitter::plan(bool must_grow) {
+void IndexFitter::plan(bool must_grow, Instant now) {
   const std::size_t partitions = store_.index.partitions();
   const double load = std::max(store_.index.load(), must_grow ? kCrowdedLoad : 0);
   const double crowded = least_buckets_ < kTinyPartitionBuckets ? kCrowdedTinyLoad : kCrowdedLoad;
   const std::uint32_t next_buckets = fitted_buckets(crowded);
+  if (load < kRoomyLoad) roomy_at_ = now;
   if (load >= kSparseLoad && load < crowded) return look_ahead(next_buckets);
   wanted_buckets_ = fitted_buckets(load);
   if (wanted_buckets_ > least_buckets_) {
@@ -114,6 +143,9 @@ void IndexFitter::plan(bool must_grow) {
     wanted_buckets_ = std::max(wanted_buckets_, most_buckets_);  // So that no partition moves down.
   }
   buckets_to_hold_ = std::max(table_buckets_, partitions * wanted_buckets_);
+  is_at_leisure_ = wanted_buckets_ > least_buckets_ && !must_grow && load < kMostLoadAtLeisure &&
+                   table_buckets_ >= kLeastBucketsForLeisure &&
+                   now >= roomy_at_ + kLeastTimeToFillSlowly;
   resizing_ = wanted_buckets_ != least_buckets_;
   moved_ = packed_buckets_ = 0;
 }
@@ -165,6 +197,7 @@ void IndexFitter::move_partition() {
   table_buckets_ = grows ? index.partitions() * wanted_buckets_ : packed_buckets_;
   buckets_to_hold_ = table_buckets_;
   least_buckets_ = wanted_buckets_;
+  is_at_leisure_ = false;
   resizing_ = false;
 }
 

@@ -6,6 +6,9 @@
 //
 // Memory is taken and given back apart from those steps, since first touches are slow. While the
 // budget has plenty of room, that of the next growth is taken ahead of need.
+//
+// A large table that has filled slowly grows *at leisure*: the background thread spreads the steps
+// over seconds, and no other thread helps or pauses. That ends once the table fills or empties.
 #pragma once
 
 #include <atomic>
@@ -29,7 +32,9 @@ class IndexFitter {
   /// The fuller the table, the more often that happens, so growth keeps ahead of any rate.
   void help(bool found_no_room);
 
-  bool has_memory_to_fit() const { return paid_buckets_ != buckets_to_hold_; }
+  bool has_memory_to_fit() const {
+    return paid_buckets_ != buckets_to_hold_ && !(is_at_leisure_ && has_taken_since_step_);
+  }
   /// Takes a little memory, or gives back what is not wanted. False if it could do neither.
   bool fit_memory();
 
@@ -41,8 +46,10 @@ class IndexFitter {
   }
 
  private:
-  void advance(bool must_grow);
-  void plan(bool must_grow);
+  void end_leisure_if_load_has_moved();
+  void advance(bool must_grow, Instant now);
+  void plan(bool must_grow, Instant now);
+  Duration rest_after(Duration work) const;
   /// The size of partition that suits this load.
   std::uint32_t fitted_buckets(double load) const;
   void look_ahead(std::uint32_t next_buckets);
@@ -56,6 +63,8 @@ class IndexFitter {
   std::atomic<std::size_t> paid_buckets_{0};
   std::atomic<std::size_t> buckets_to_hold_{0};
   std::atomic<bool> resizing_{false};
+  std::atomic<bool> is_at_leisure_{false};
+  std::atomic<bool> has_taken_since_step_{false};
   /// The background thread's own.
   Instant next_step_;
   bool was_resizing_ = false;
@@ -63,6 +72,8 @@ class IndexFitter {
 
   std::mutex mutex_;
   Instant helped_at_;
+  /// The last look that found the table far from crowded, or the last resize.
+  Instant roomy_at_ = Clock::now();
   /// The sizes of the smallest and the largest partition. Only a shrinking leaves them apart.
   std::uint32_t least_buckets_ = Index::kMinPartitionBuckets;
   std::uint32_t most_buckets_ = Index::kMinPartitionBuckets;
