@@ -45,8 +45,10 @@ bool Batches::follows_dropped_write(const detail::VisitBatch& batch) const {
     const std::uint64_t hash = request.key.size() == kShortKeyBytes
                                    ? space_.hash({request.key.data(), kShortKeyBytes})
                                    : space_.hash(request.key);
-    lines_->enter(request, KeyLines::line_of(space_, hash), *this);
+    request.line = KeyLines::line_of(space_, hash);
+    lines_->expect(request.line);
   }
+  for (detail::VisitRequest& request : requests) lines_->enter(request, request.line, *this);
 }
 
 void Batches::start(detail::VisitBatch& batch) {

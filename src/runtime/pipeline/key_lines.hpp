@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/branch_free.hpp"
+#include "base/spin_lock.hpp"
 #include "farheap/detail/pipeline_core.hpp"
 
 namespace farheap::runtime {
@@ -46,6 +47,8 @@ class KeyLines {
     if ((places_ + calls) * kBucketsPerPlace > buckets_.size()) [[unlikely]]
       grow(places_ + calls);
   }
+  /// A hint before `enter`. Calls of that wait for each other, so their cache misses would add up.
+  void expect(std::uint64_t line) { prefetch_for_read(static_cast<void*>(&bucket_of(line))); }
   // Whether a key has another call in line cannot be predicted. So in these two a place stands in
   // for its missing neighbour.
   void enter(Place& place, std::uint64_t line, LineStarter& starter) {
