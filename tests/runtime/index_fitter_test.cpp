@@ -143,7 +143,7 @@ TEST_F(SlowlyFilledIndexTest, InsertsGrowItOnlyOnceItHasFilledFurther) {
   const auto middle_home = [this] { return &store_.index.home_of(std::uint64_t{128} << 24); };
   const Index::Bucket* const home = middle_home();
   int calls = 0;
-  for (std::uint32_t passing = 10'000'000; calls < 300; ++passing) {
+  for (std::uint32_t passing = 10'000'000; calls < 300 && fitter_.has_work(); ++passing) {
     insert(passing);
     calls += store_.index.is_crowded() ? 1 : 0;
     fitter_.help(false);
