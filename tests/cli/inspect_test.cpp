@@ -348,6 +348,32 @@ TEST_F(Inspect, FinishesAGroupThatIsOnlyInTheJournal) {
   EXPECT_EQ(get({"map", "4"}), 4);
 }
 
+// The write is sent again, or the next read goes to the other copy.
+TEST(TallyAsDecided, HasTheWholeGroupWheneverOneOfItsWritesShows) {
+  const runtime::RecordsByKey group{{"a", "new"}, {"b", "new"}, {"c", std::nullopt}};
+  for (const auto& late : group) {
+    for (int reads_before_it = 0; reads_before_it < 8; ++reads_before_it) {
+      runtime::RecordsByKey stored{{"b", "older"}, {"c", "older"}, {"d", "older"}};
+      int reads = 0;
+      const auto next_read = [&] {
+        if (reads++ == reads_before_it) stored[late.first] = late.second;
+        return stored;
+      };
+      const auto count = [&] {
+        protocol::Tally all;
+        for (const auto& each : next_read()) {
+          if (each.second) all.add({}, each.first, each.second->size());
+        }
+        return all;
+      };
+      const protocol::Tally total = runtime::tally_as_decided(
+          group, {}, count, [&](std::string_view one) { return next_read()[std::string(one)]; });
+      EXPECT_EQ(total.keys, 3U) << late.first << reads_before_it;
+      EXPECT_EQ(total.bytes, 4U + 4 + 6) << late.first << reads_before_it;
+    }
+  }
+}
+
 TEST_F(Inspect, ServersCountWithoutSendingValues) {
   fill(3000);
   std::atomic<int> pages = 0;

@@ -180,13 +180,9 @@ void HeapImage::for_each_object(protocol::ContainerId container,
 
 protocol::Tally HeapImage::tally(protocol::ContainerId container,
                                  const protocol::TallyFilter& filter) {
-  protocol::Tally total = tally_stored(container, filter);
-  protocol::Tally hidden;
-  for (const auto& [key, value] : decided_in(container)) {
-    if (value) total.add(filter, key, value->size());
-    if (const auto stored = find_stored(container, key)) hidden.add(filter, key, stored->size());
-  }
-  return {total.keys - hidden.keys, total.bytes - hidden.bytes};
+  return tally_as_decided(
+      decided_in(container), filter, [&] { return tally_stored(container, filter); },
+      [&](std::string_view key) { return find_stored(container, key); });
 }
 
 protocol::Tally HeapImage::tally_stored(protocol::ContainerId container,
@@ -269,6 +265,33 @@ void HeapImage::name_heap(protocol::NameHeap request) {
   snapshot_->post([request = std::move(request), done = named.callback()](
                       client::SnapshotCore& core) { core.name_heap(request, done); });
   named.take();
+}
+
+protocol::Tally tally_as_decided(
+    const RecordsByKey& decided, const protocol::TallyFilter& filter,
+    FunctionRef<protocol::Tally()> tally_stored,
+    FunctionRef<std::optional<std::string>(std::string_view)> find_stored) {
+  using Sizes = std::map<std::string_view, std::size_t>;
+  const auto read_hidden = [&] {
+    Sizes sizes;
+    for (const auto& [key, value] : decided) {
+      if (const auto stored = find_stored(key)) sizes.emplace(key, stored->size());
+    }
+    return sizes;
+  };
+  Sizes after = read_hidden();
+  Sizes before;
+  protocol::Tally total;
+  do {
+    total = tally_stored();
+    before = std::exchange(after, read_hidden());
+  } while (before != after);
+  protocol::Tally hidden;
+  for (const auto& [key, bytes] : after) hidden.add(filter, key, bytes);
+  for (const auto& [key, value] : decided) {
+    if (value) total.add(filter, key, value->size());
+  }
+  return {total.keys - hidden.keys, total.bytes - hidden.bytes};
 }
 
 void outlast_lost_snapshots(FunctionRef<void()> copy) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "client/heap_session.hpp"
@@ -82,6 +83,13 @@ class HeapImage {
   /// The catalog's records and the unfinished group's writes. They hide whatever a scan finds.
   RecordsByContainer decided_;
 };
+
+/// The stored objects, with the decided ones in place of those that they hide. A write that was in
+/// flight may show only in a later read, so it counts again if the hidden ones change meanwhile.
+protocol::Tally tally_as_decided(
+    const RecordsByKey& decided, const protocol::TallyFilter& filter,
+    FunctionRef<protocol::Tally()> tally_stored,
+    FunctionRef<std::optional<std::string>(std::string_view)> find_stored);
 
 /// Calls `copy` again, a few times, while it loses its snapshot.
 void outlast_lost_snapshots(FunctionRef<void()> copy);
