@@ -36,6 +36,29 @@ TEST_F(StalledShard, LeavesRoomForManyTimesWhatTheOutboxHolds) {
   EXPECT_EQ(values.tally(kEvictedDuringTheStall), all(kEvictedDuringTheStall, 2));
 }
 
+TEST_F(StalledShard, AFlushSavesTheOtherShardsMeanwhile) {
+  constexpr Keys kAll{0, 100'000};  // It fits the budget, and is 15 times the outbox.
+  start(8);
+  Heap roomy =
+      Heap::open("test", {.timeout = 10min, .runtime = Runtime({.budget_bytes = 256 * kMiB})});
+  Table values(roomy);
+  values.write(kAll, 1);
+  roomy.flush();
+  values.write(kAll, 2);
+  stage().pause(kCoordinator);
+  stage().pause(server(0));
+  auto flush = std::async(std::launch::async, [&] { roomy.flush(); });
+  EXPECT_TRUE(eventually([&] { return roomy.stats().total.write_backs > kAll.size() * 3 / 2; }));
+  EXPECT_EQ(flush.wait_for(0s), std::future_status::timeout);
+
+  stage().heal();
+  flush.get();
+  EXPECT_EQ(roomy.stats().total.dirty_bytes, 0);
+  constexpr Keys kSome{40'000, 45'000};
+  values.push_out(kSome);
+  EXPECT_EQ(values.tally(kSome), all(kSome, 2));
+}
+
 // A guess keeps its fetch until it times out, which here is never.
 TEST_F(StalledShard, GuessesThatWaitForItLeaveFetchesForOtherShards) {
   constexpr std::size_t kObjects = 4000;

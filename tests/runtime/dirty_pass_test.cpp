@@ -18,7 +18,8 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   SpaceIndex index() const override { return space; }
   std::uint64_t hash(std::string_view key) const override { return protocol::key_hash(0, key); }
   bool is_flushed() const override { return true; }
-  void save(Entry& entry, std::uint64_t /*hash*/, Saver /*saver*/, bool /*if_dirty*/) override {
+  void save(Entry& entry, std::uint64_t hash, Saver /*saver*/, bool /*if_dirty*/) override {
+    if (is_stalled(hash)) ++saved_while_stalled;
     store.dirty.clear(entry);
     entry.state &= ~State::kDirty;
     ++saved;
@@ -34,6 +35,7 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   void on_erasure_released() override {}
   bool try_save(std::span<const Resident> /*dirty*/, bool /*admitted*/) override { return false; }
   bool is_saved(const Resident& /*resident*/) const override { return true; }
+  bool is_stalled(std::uint64_t hash) const override { return hash >> 60 < stalled_sixteenths; }
   void on_leaving(std::span<const Leaver> /*leavers*/) override {}
   void on_dropped(std::size_t /*count*/) override {}
   bool is_awaited(const Entry& entry) const override { return pass.awaits(entry, *this); }
@@ -53,6 +55,15 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   void take_turn(bool is_idle, Duration after = 10us) {
     pass.take_turn({.now = now += after, .partitions = only_bit(0), .is_idle = is_idle});
   }
+  void expect_dirty_to_be_awaited() const {
+    for (const Entry* entry : entries)
+      ASSERT_TRUE(!entry->has(State::kDirty) || is_awaited(*entry));
+  }
+  std::size_t count_dirty(bool stalled) const {
+    return std::ranges::count_if(entries, [&](const Entry* entry) {
+      return entry->has(State::kDirty) && is_stalled(store.hash_of(*entry)) == stalled;
+    });
+  }
 
   Store store{64 * kMiB, [] {}};
   const SpaceIndex space = store.add_space(*this, this, 0);
@@ -62,7 +73,9 @@ class DirtyPassTest : public ::testing::Test, public SavedContainer {
   DirtyPass pass{store, this, outbox, 1, [this] { ++wakes; }};
   std::vector<Entry*> entries;
   const Entry* behind_stuck_lane = nullptr;
+  std::uint64_t stalled_sixteenths = 0;
   std::size_t saved = 0;
+  std::size_t saved_while_stalled = 0;
   Instant now = Clock::now();
   Instant began;
 };
@@ -135,6 +148,63 @@ TEST_F(DirtyPassTest, TheTaskSavesASmallPassWithoutARest) {
   EXPECT_TRUE(pass.is_done());
 }
 
+TEST_F(DirtyPassTest, StalledShardsComeLast) {
+  stalled_sixteenths = 3;
+  start_with_dirty(5'000, 256);
+  while (saved_while_stalled == 0) {
+    ASSERT_FALSE(pass.is_done());
+    expect_dirty_to_be_awaited();
+    take_turn(false);
+  }
+  EXPECT_EQ(count_dirty(/*stalled=*/false), 0);
+  while (!pass.is_done()) {
+    expect_dirty_to_be_awaited();
+    take_turn(false);
+  }
+  EXPECT_EQ(saved, entries.size());
+  for (const Entry* entry : entries) ASSERT_FALSE(is_awaited(*entry));
+}
+
+TEST_F(DirtyPassTest, WhatWasPutOffGoesAsSoonAsItsShardSaves) {
+  stalled_sixteenths = 3;
+  start_with_dirty(5'000, 256);
+  while (entries[1'000]->has(State::kDirty) && entries[1'001]->has(State::kDirty)) take_turn(false);
+  EXPECT_EQ(saved_while_stalled, 0);
+  stalled_sixteenths = 0;
+  while (entries[1'200]->has(State::kDirty)) take_turn(false);
+  for (const Entry* entry : std::span(entries).first(1'200))
+    ASSERT_FALSE(entry->has(State::kDirty));
+}
+
+TEST_F(DirtyPassTest, OnlySoMuchIsPutOffAndTheBudgetPaysForIt) {
+  stalled_sixteenths = 16;
+  start_with_dirty(100'000);
+  const auto committed = store.arena.committed_bytes();
+  while (saved == 0) take_turn(false);
+  EXPECT_TRUE(entries.back()->has(State::kDirty));
+  EXPECT_GT(store.arena.committed_bytes(), committed);
+  while (!pass.is_done()) take_turn(false);
+  EXPECT_EQ(saved, entries.size());
+  ListedBytes listed(store.arena);
+  ObjectList left(listed);
+  pass.finish(left);
+  EXPECT_EQ(store.arena.committed_bytes(), committed);
+}
+
+TEST_F(DirtyPassTest, WhatComesToAnEmptiedBlockIsAwaitedOnlyByALaterPass) {
+  start_with_dirty(1);
+  const Entry& entry = *entries.front();
+  const auto [segments, large_blocks] = store.arena.used_ranges();
+  store.dirty.note_emptied({segments.begin, DirtyMap::kCardBytes / 2});
+  EXPECT_TRUE(is_awaited(entry));
+  store.dirty.note_emptied(segments);
+  EXPECT_FALSE(is_awaited(entry));
+
+  DirtyPass later{store, this, outbox, 1, [] {}};
+  later.start(nullptr, DirtyPass::Extra::kNothing, now);
+  EXPECT_TRUE(later.awaits(entry, *this));
+}
+
 TEST(DemandTest, GoesOnOnlyWhileItIsNoted) {
   Demand demand;
   Instant now = Clock::now();
@@ -151,8 +221,7 @@ TEST_F(DirtyPassTest, TheTaskTakesOverFromAKeeperThatLeaves) {
   start_with_dirty(20'000);
   for (int turn = 0; turn < 1'000; ++turn) take_turn(false);
   while (!pass.is_done()) {
-    for (const Entry* entry : entries)
-      ASSERT_TRUE(!entry->has(State::kDirty) || is_awaited(*entry));
+    expect_dirty_to_be_awaited();
     ASSERT_TRUE(pass.has_work(Duty::kOnlyNeglected, now + 1ms));
     pass.advance(Duty::kOnlyNeglected, now + 1ms);
   }

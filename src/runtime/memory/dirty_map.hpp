@@ -77,10 +77,25 @@ class DirtyMap {
     if (out.size() == before) lower_flag_if_clean(card);
   }
 
-  /// A card is awaited while any barrier, of any heap, has yet to pass it.
-  void begin_awaiting(Card card) { ++waiters(card); }
+  /// A card is awaited while any barrier, of any heap, has yet to pass it, unless it has been
+  /// emptied since the last of them began.
+  void begin_awaiting(Card card) {
+    ++waiters(card);
+    waiters(card) &= ~kEmptied;
+  }
   void end_awaiting(Card card) { --waiters(card); }
-  bool is_awaited(const Entry& entry) const { return waiters(card_of(entry)) != 0; }
+  /// For a block whose entries are all gone, before it is used again.
+  void note_emptied(Block block) {
+    const auto start = static_cast<std::size_t>(block.begin - base_);
+    for (auto card = static_cast<Card>((start + kCardBytes - 1) / kCardBytes);
+         (card + 1) * kCardBytes <= start + block.bytes; ++card) {
+      if (waiters(card) != 0) waiters(card) |= kEmptied;
+    }
+  }
+  bool is_awaited(const Entry& entry) const {
+    const std::uint32_t count = waiters(card_of(entry));
+    return count != 0 && (count & kEmptied) == 0;
+  }
 
  private:
   using Word = std::atomic<std::uint64_t>;
@@ -91,6 +106,8 @@ class DirtyMap {
   /// The bits of a flag. The second keeps it up while one thread checks that the card is clean.
   static constexpr std::uint8_t kDirty = 1;
   static constexpr std::uint8_t kInDoubt = 2;
+  /// Beside a card's count of waiters.
+  static constexpr std::uint32_t kEmptied = 1U << 31;
 
   void lower_flag_if_clean(Card card) {
     if (std::uint8_t seen = kDirty; !flag(card).compare_exchange_strong(seen, kInDoubt)) return;

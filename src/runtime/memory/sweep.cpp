@@ -431,8 +431,10 @@ bool BlockSweeper::try_free(const Sweep& sweep) {
   ++fence_;
   const bool is_watched = ThreadHazards::any(
       [&](const ThreadHazards&, std::uint32_t, Entry* entry) { return block.contains(entry); });
-  if (!is_watched) store_.arena.give_back(block);
-  return !is_watched;
+  if (is_watched) return false;
+  store_.dirty.note_emptied(block);
+  store_.arena.give_back(block);
+  return true;
 }
 
 void BlockSweeper::queue_again(const Sweep& sweep) {

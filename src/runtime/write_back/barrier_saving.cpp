@@ -87,7 +87,8 @@ void Barrier::save_some_moved(ObjectList& later) {
     if (done % kObjectsToWarm == 0) warm(some);
     wait_for_room();
     ListedObject object = some.pop();
-    if (!try_save_listed(object, State::kDirty)) later.push(std::move(object));
+    const bool is_stalled = outbox_.is_stalled(object.container->hash(object.key));
+    if (is_stalled || !try_save_listed(object, State::kDirty)) later.push(std::move(object));
   }
 }
 

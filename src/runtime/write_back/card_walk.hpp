@@ -1,11 +1,12 @@
 // Goes through the dirty entries of some cards of the dirty map, a few at a time.
 //
 // The cards' memory stays in use meanwhile, and may be freed and filled again. Each card is
-// *awaited* from when it is added until the walk has passed it. One thread at a time may use a
-// walk.
+// *awaited* from when it is added until the walk has passed it, and has come back to every place
+// there that was *put off*. One thread at a time may use a walk.
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -27,23 +28,34 @@ class CardWalk {
   }
   /// Visits the next few, and starts loading the few after them.
   void step(DirtyMap& dirty, Visit visit);
+  /// For the visit of a `step`. False if too many are waiting, so that it must deal with this one.
+  bool try_put_off(Entry& place);
+  /// Visits the first few that were put off. False if it has dealt with none.
+  bool step_back(DirtyMap& dirty, Visit visit);
   /// Ends it, over or not, and frees its memory.
   void stop(DirtyMap& dirty);
 
   bool is_over() const { return passed_ == cards_.size(); }
-  /// From 0 to 1, for a walk that is not over.
+  /// Whether only places that were put off are left.
+  bool is_at_end() const { return walked_ == cards_.size(); }
+  /// From 0 to 1, for a walk that is not over. What was put off counts as done.
   double share_done(const DirtyMap& dirty) const;
+  std::size_t put_off_bytes() const { return put_off_.size() * sizeof(void*); }
 
  private:
   void collect(DirtyMap& dirty);
+  void pass_cards(DirtyMap& dirty);
   void prefetch_until(std::size_t end);
 
   std::vector<DirtyMap::Card> cards_;
   std::size_t collected_ = 0;
+  std::size_t walked_ = 0;
   std::size_t passed_ = 0;
   std::vector<Entry*> entries_;
   std::size_t prefetched_ = 0;
   std::size_t visited_ = 0;
+  /// In order of address.
+  std::deque<Entry*> put_off_;
 };
 
 }  // namespace farheap::runtime

@@ -36,6 +36,7 @@ constexpr std::size_t kStepsOfTheTaskOnSchedule = 8;
 constexpr Duration kLongestLead = 5ms;
 constexpr Duration kLongestNeglect = 1ms;
 constexpr std::size_t kBytesInAFew = 32 * kKiB;
+constexpr std::size_t kChargingStepBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -85,6 +86,7 @@ void DirtyPass::finish(ObjectList& busy) {
   for (Part& part : parts_) {
     const std::lock_guard lock(part.lock);
     part.walk.stop(store_.dirty);
+    settle_charge(part);
     for (ListedObject& object : std::exchange(part.busy, {})) busy.push(std::move(object));
   }
   has_had_turn_ = false;
@@ -204,7 +206,7 @@ std::optional<std::size_t> DirtyPass::try_advance(Part& part, std::size_t steps)
   if (!lock || !may_go_on()) return std::nullopt;
   std::size_t bytes = 0;
   for (std::size_t done = 0; done < steps && may_go_on(); ++done, ++part.steps) {
-    part.walk.step(store_.dirty, [&](auto places) { return save_few(part, places, bytes); });
+    take_step(part, bytes);
     if (!part.walk.is_over()) continue;
     unfinished_ &= ~itself;
     return bytes;
@@ -218,7 +220,25 @@ std::optional<std::size_t> DirtyPass::try_advance(Part& part, std::size_t steps)
   return bytes;
 }
 
-std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places, std::size_t& bytes) {
+void DirtyPass::take_step(Part& part, std::size_t& bytes) {
+  IfStalled if_stalled = part.walk.is_at_end() ? IfStalled::kSave : IfStalled::kStop;
+  const auto visit = [&](auto places) { return save_few(part, places, if_stalled, bytes); };
+  if (!part.walk.step_back(store_.dirty, visit)) {
+    if_stalled = IfStalled::kPutOff;
+    part.walk.step(store_.dirty, visit);
+  }
+  settle_charge(part);
+}
+
+void DirtyPass::settle_charge(Part& part) {
+  const std::size_t due =
+      (part.walk.put_off_bytes() + kChargingStepBytes - 1) & ~(kChargingStepBytes - 1);
+  const auto change = static_cast<std::int64_t>(due - std::exchange(part.charged_bytes, due));
+  if (change != 0) store_.arena.charge(change);
+}
+
+std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places, IfStalled if_stalled,
+                                std::size_t& bytes) {
   std::array<Resident, CardWalk::kFew> shared;  // NOLINT(*-member-init)
   std::size_t count = 0;
   std::size_t seen = 0;
@@ -239,8 +259,15 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places, std:
         leave(entry);
         continue;
       }
+      const std::uint64_t hash = store_.hash_of(entry);
+      if (if_stalled != IfStalled::kSave && container_of(entry).is_stalled(hash) &&
+          (if_stalled == IfStalled::kStop || part.walk.try_put_off(entry))) [[unlikely]] {
+        unshare(entry);
+        if (if_stalled == IfStalled::kStop) break;
+        continue;
+      }
       if (entry.bytes() > Whereabouts::kUsualBytes) entry.whereabouts().prefetch(false);
-      shared[count++] = {&entry, store_.hash_of(entry)};
+      shared[count++] = {&entry, hash};
       bytes += entry.bytes();
     }
   }

@@ -3,6 +3,9 @@
 // It deals the dirty cards out by partition. Each partition's keeper saves its part in short
 // slices, on an even schedule. The barrier's own task saves whatever no keeper does: all of it, at
 // full speed, unless that would take a core from the program, or delay its misses.
+//
+// Copies for a shard that has stalled would fill the outbox, and stop the whole pass. So its
+// entries are put off until it saves again, or nothing else is left.
 #pragma once
 
 #include <atomic>
@@ -62,6 +65,7 @@ class DirtyPass {
 
  private:
   enum class Stage : std::uint8_t { kOff, kStarting, kOn };
+  enum class IfStalled : std::uint8_t { kPutOff, kStop, kSave };
 
   struct alignas(kCacheLineBytes) Part {
     /// When its next slice should be saved, and when that becomes a danger to the schedule.
@@ -74,6 +78,7 @@ class DirtyPass {
     SpinLock lock;
     std::int64_t steps = 0;
     CardWalk walk;
+    std::size_t charged_bytes = 0;
     std::vector<ListedObject> busy;
   };
 
@@ -89,8 +94,11 @@ class DirtyPass {
   bool try_help_with(Part& part, std::size_t steps);
   /// Returns the bytes that it has saved, or nothing if it could not start.
   std::optional<std::size_t> try_advance(Part& part, std::size_t steps);
+  void take_step(Part& part, std::size_t& bytes);
   /// Returns how many places it has dealt with, and adds to `bytes`.
-  std::size_t save_few(Part& part, std::span<Entry* const> places, std::size_t& bytes);
+  std::size_t save_few(Part& part, std::span<Entry* const> places, IfStalled if_stalled,
+                       std::size_t& bytes);
+  void settle_charge(Part& part);
 
   Store& store_;
   const void* const group_;
