@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/reader_fixture.hpp"
+#include "protocol/disk_id.hpp"
 
 namespace farheap::client {
 namespace {
@@ -83,6 +84,34 @@ TEST_F(DirectReaderTest, ALateReadIsAnsweredByTheOtherCopy) {
   EXPECT_EQ(own.answered_reads, 0U);
   direct.exchange(now += 10ms, false);
   EXPECT_EQ(read.references, 1U);
+}
+
+TEST_F(DirectReaderTest, OnlyLoneReadsOfAServerWithADiskAreRepeatedSooner) {
+  const auto is_repeated_soon = [&](protocol::ServerId id, int reads_in_a_request) {
+    LoadedServer server(id);
+    Reader pair(sink());
+    pair.set_routes({.servers = {server.route(), second.route()}, .shards = {{2, {0, 1}}}});
+    DirectReader thread(pair, own);
+    for (int request = 0; request < 100; ++request) {
+      now += gap;
+      for (int i = 0; i < reads_in_a_request; ++i) thread.enqueue(make_read());
+      const std::size_t answered = own.answered_reads;
+      thread.exchange(now, false);
+      for (const Instant end = Clock::now() + 30s;
+           own.answered_reads == answered && Clock::now() < end;) {
+        server.serve();
+        thread.exchange(now + kTrip, true);
+      }
+    }
+    send_read(thread);
+    thread.exchange(now + (2 * kTrip), false);
+    EXPECT_EQ(pair.stats().hedged_reads, 0U);
+    thread.exchange(now + (2 * kTrip) + 40us, false);
+    return pair.stats().hedged_reads != 0;
+  };
+  EXPECT_TRUE(is_repeated_soon(protocol::id_with_disk(0), 1));
+  EXPECT_FALSE(is_repeated_soon(protocol::id_with_disk(0), 4));
+  EXPECT_FALSE(is_repeated_soon(3, 1));
 }
 
 class ReaderWithFlash : public DirectReaderTest {

@@ -6,6 +6,7 @@
 
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
+#include "protocol/disk_id.hpp"
 
 namespace farheap::client {
 namespace {
@@ -18,12 +19,18 @@ constexpr Duration kShortestRest = 100us;
 constexpr Duration kLongestRest = 500ms;
 constexpr Duration kLongestAvoidance = 2ms;
 constexpr std::size_t kDirectAnswersAtOnce = 32;
+constexpr Duration kHasteBesideDisk = 65us;
+// In the mean request.
+constexpr float kFewReads = 1.5F;
+constexpr float kManyReads = 3;
 
 }  // namespace
 
 // Until it has been late, a new link must prove quick. A second copy may be far away.
 DirectLink::DirectLink(Link& common, LinkOwner& owner, std::uint64_t number)
     : mean_item_bytes_(kFirstItemBytes),
+      mean_reads_(kManyReads),
+      has_disk_(protocol::has_disk(common.server())),
       next_rest_(kShortestRest),
       round_trip_(kUsualRoundTrip),
       fastest_trip_(Duration::zero()),
@@ -70,11 +77,22 @@ void DirectLink::send(Instant now) {
   free->id = (builder.digest(next_serial_++) * kSlots) + (free - requests_.begin());
   free->sent = last_sent_ = now;
   ++in_flight_;
+  mean_reads_ += (static_cast<float>(builder.count()) - mean_reads_) / 32;
   const std::string_view request = builder.finish(free->id);
   add_unshared<std::uint64_t>(requests_sent_, 1);
   add_unshared<std::uint64_t>(bytes_sent_, request.size());
   pause_point("direct.sending");
   socket_->send(request);  // If it is lost, it will be late.
+}
+
+// A server's disk takes the core from its worker hundreds of times a second, for about 100 us. A
+// thread whose reads go one by one has the time to ask the other copy then, and a busier one has
+// not. See journal/failure-at-peak.md.
+Duration DirectLink::patience() const {
+  const Duration usual = patience_for(round_trip_);
+  if (!has_disk_) return usual;
+  const float ease = std::clamp((kManyReads - mean_reads_) / (kManyReads - kFewReads), 0.0F, 1.0F);
+  return usual - std::chrono::duration_cast<Duration>(ease * kHasteBesideDisk);
 }
 
 // An empty look costs half a microsecond or more.
@@ -93,8 +111,8 @@ void DirectLink::plan_looks(Instant not_before) {
   reply_due_at_ = late_at_ = Instant::max();
   if (reads == 0) return;
   // A reply takes about a nanosecond for each byte ahead of it.
-  late_at_ = oldest + std::min(patience_for(round_trip_), owner_.longest_wait()) +
-             2 * Duration(reads * mean_item_bytes_);
+  late_at_ =
+      oldest + std::min(patience(), owner_.longest_wait()) + 2 * Duration(reads * mean_item_bytes_);
   if (has_late) return;
   receive_at_ = oldest + earliest_trip(fastest_trip_);
   busy_receive_at_ = std::max(receive_at_, not_before);

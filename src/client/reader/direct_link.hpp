@@ -76,6 +76,7 @@ class alignas(kCacheLineBytes) DirectLink {
     std::vector<Read*> reads;
   };
 
+  Duration patience() const;
   bool may_have_several_replies(Instant now) const;
   bool look(Instant now, DirectSink& sink);
   bool on_reply(std::string_view reply, Instant now, DirectSink& sink);
@@ -98,6 +99,8 @@ class alignas(kCacheLineBytes) DirectLink {
   /// The round trip is to be looked up, since this link has heard nothing that it can go by.
   bool has_been_late_ = false;
   std::uint32_t mean_item_bytes_;
+  float mean_reads_;
+  const bool has_disk_;
 
   Instant reply_due_at_ = Instant::max();
   Instant late_at_ = Instant::max();
