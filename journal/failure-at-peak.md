@@ -83,4 +83,4 @@ Two runs of 15 s each, with the fault after 5 s and no last pass over every key.
 | `--disk`, `failure@2e6` | 190, 190 | **4**, 2 | 2, 1 | 906, 902 |
 
 No run had more than two bad seconds from the fault on. But two runs **miss** the goal of two in all, and with disks every second's p99 is within 33 µs of the budget.
-Both pauses had a flush of over a second, which is not traced. It is presumably the one that waits for the paused server to be replaced. The one earlier run had 803 ms.
+Both pauses had a flush of over a second, where the one earlier run had 803 ms. [flush-beside-a-pause](flush-beside-a-pause.md) traces that, and takes up the disks again.

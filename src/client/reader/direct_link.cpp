@@ -87,7 +87,7 @@ void DirectLink::send(Instant now) {
 
 // A server's disk takes the core from its worker hundreds of times a second, for about 100 us. A
 // thread whose reads go one by one has the time to ask the other copy then, and a busier one has
-// not. See journal/failure-at-peak.md.
+// not. See journal/flush-beside-a-pause.md.
 Duration DirectLink::patience() const {
   const Duration usual = patience_for(round_trip_);
   if (!has_disk_) return usual;
