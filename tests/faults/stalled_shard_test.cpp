@@ -37,18 +37,20 @@ TEST_F(StalledShard, LeavesRoomForManyTimesWhatTheOutboxHolds) {
 }
 
 TEST_F(StalledShard, AFlushSavesTheOtherShardsMeanwhile) {
-  constexpr Keys kAll{0, 100'000};  // It fits the budget, and is 15 times the outbox.
+  constexpr Keys kAll{0, 100'000};  // It fits the budget, and is 25 times the outbox.
   start(8);
   Heap roomy =
-      Heap::open("test", {.timeout = 10min, .runtime = Runtime({.budget_bytes = 256 * kMiB})});
+      Heap::open("test", {.timeout = 10min, .runtime = Runtime({.budget_bytes = 128 * kMiB})});
   Table values(roomy);
   values.write(kAll, 1);
   roomy.flush();
   values.write(kAll, 2);
   stage().pause(kCoordinator);
   stage().pause(server(0));
+  const std::uint64_t before = roomy.stats().total.write_backs;
   auto flush = std::async(std::launch::async, [&] { roomy.flush(); });
-  EXPECT_TRUE(eventually([&] { return roomy.stats().total.write_backs > kAll.size() * 3 / 2; }));
+  EXPECT_TRUE(
+      eventually([&] { return roomy.stats().total.write_backs - before > kAll.size() / 2; }));
   EXPECT_EQ(flush.wait_for(0s), std::future_status::timeout);
 
   stage().heal();
