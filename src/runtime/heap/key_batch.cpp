@@ -85,17 +85,6 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     prefetch_for_read(homes[i] + (homes[i]->spilled.load(std::memory_order_relaxed) != 0 ? 1 : 0));
     space_->heap().misses().expect_start(hashes[i]);
   }
-  contended_ = runtime::ContendedKeys::of_this_thread.among({hashes.data(), keys.size()});
-  // Page walks overlap here, but not between visits, whose locked instructions keep them apart.
-  for (std::uint64_t bits = ~(unfound | contended_) & first_bits(keys.size()); bits != 0;) {
-    const auto* entry = index.entry_of(places_[take_lowest(bits)].content);
-    for_write ? prefetch_for_write(entry) : prefetch_for_read(entry);
-  }
-  const auto load = [&](std::size_t i) {
-    if ((contended_ >> i & 1) == 0) index.whereabouts_of(places_[i].content).prefetch(for_write);
-  };
-  for (std::uint64_t bits = ~unfound & first_bits(std::min(keys.size(), loaded_keys)); bits != 0;)
-    load(take_lowest(bits));
 
   count_ = keys.size();
   remote_ = 0;
@@ -104,10 +93,7 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
     const std::size_t i = take_lowest(unfound);
     const Index::Slot* slot = index.likely_slot(hashes[i]);
     places_[i] = {slot, slot != nullptr ? slot->load(std::memory_order_relaxed) : 0};
-    if (Index::is_entry_for(places_[i].content, hashes[i])) {
-      if (i < loaded_keys) load(i);
-      continue;
-    }
+    if (Index::is_entry_for(places_[i].content, hashes[i])) continue;
     remote_ |= std::uint64_t{1} << i;
     if (slot == nullptr && keys[i].size() <= kMaxKeyBytes)
       missing.push_back({.key = keys[i],
@@ -115,7 +101,18 @@ void KeyBatch::look_up(const ObjectSpace& space, std::span<const std::string_vie
                          .most_bytes = most_bytes,
                          .is_ahead = loaded_keys == kKeysLoadedByPrefetch});
   }
+  // The caller will wait for these, so they leave first.
   if (!missing.empty()) space_->heap().misses().prefetch(*space_, missing, access);
+
+  contended_ = runtime::ContendedKeys::of_this_thread.among({hashes.data(), keys.size()});
+  const std::uint64_t to_load = ~(remote_ | contended_) & first_bits(keys.size());
+  // Page walks overlap here, but not between visits, whose locked instructions keep them apart.
+  for (std::uint64_t bits = to_load; bits != 0;) {
+    const auto* entry = index.entry_of(places_[take_lowest(bits)].content);
+    for_write ? prefetch_for_write(entry) : prefetch_for_read(entry);
+  }
+  for (std::uint64_t bits = to_load & first_bits(loaded_keys); bits != 0;)
+    index.whereabouts_of(places_[take_lowest(bits)].content).prefetch(for_write);
 }
 
 std::uint64_t KeyBatch::same_as(std::size_t index, std::uint64_t candidates) const {
