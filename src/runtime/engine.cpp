@@ -92,6 +92,7 @@ Job::Progress Engine::step(Instant now) {
   repay_overdraft();
   evictor_.forget_large_objects(now);
   evictor_.stall_room().revise(now);
+  write_back_.note_stall_room(evictor_.stall_room().bytes(store_.arena.limit_bytes()));
   const bool dropped = sweeper_.step(now);
   store_.arena.limit_closing_time(now);
   const bool leaves_it = background_.is_relieved() && evictor_.backlog() < kBackgroundJoinsKeepers;

@@ -47,6 +47,16 @@ TEST_F(WriteBackRoomTest, ABarrierBorrowsOnlyIfItAsks) {
   EXPECT_TRUE(room.admits(Saver::kEviction) && room.admits(Saver::kCaller));
 }
 
+TEST_F(WriteBackRoomTest, OnlyABarrierBorrowsFromTheRoomForStalls) {
+  room.note_stall_room(80 * kMiB);
+  const WriteBackRoom::Bytes taken = fill(Saver::kEviction, false);
+  EXPECT_LE(lent_bytes(), kBudgetBytes / 64);
+  room.give_back(taken);
+  fill(Saver::kBarrier, true);
+  EXPECT_GT(lent_bytes(), kBudgetBytes / 32);
+  EXPECT_LE(lent_bytes(), kBudgetBytes / 24);
+}
+
 TEST_F(WriteBackRoomTest, EvictionMakesWayForALateBarrier) {
   room.take({static_cast<std::int64_t>(room.allowance_bytes() / 2), 0, 0});
   room.count_late_barriers(1);

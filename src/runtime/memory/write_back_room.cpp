@@ -20,6 +20,7 @@ constexpr std::size_t kBudgetBytesPerBatchingByte = 28;
 // A saver may borrow this share of the budget, in steps, while the other share stays free.
 constexpr std::int64_t kBudgetBytesPerBorrowedByte = 64;
 constexpr std::int64_t kBudgetBytesPerUnlentByte = 128;
+constexpr std::int64_t kBudgetBytesPerByteLentBesideDisks = 24;
 constexpr std::int64_t kLoanStepBytes = 256 * kKiB;
 
 }  // namespace
@@ -71,11 +72,18 @@ void WriteBackRoom::publish_room() {
   }
 }
 
+std::int64_t WriteBackRoom::most_loan_bytes(std::size_t saver) const {
+  const auto limit = static_cast<std::int64_t>(arena_.limit_bytes());
+  const std::int64_t usual = limit / kBudgetBytesPerBorrowedByte;
+  if (saver != static_cast<std::size_t>(Saver::kBarrier)) return usual;
+  return std::clamp(stall_room_bytes_ / 2, usual, limit / kBudgetBytesPerByteLentBesideDisks);
+}
+
 void WriteBackRoom::borrow(std::size_t saver) {
   const auto limit = static_cast<std::int64_t>(arena_.limit_bytes());
   std::int64_t loan = borrowed_[saver];
   const std::int64_t wanted = queued_[saver] - share_bytes(saver) + kLoanStepBytes;
-  if (wanted > loan && wanted <= limit / kBudgetBytesPerBorrowedByte &&
+  if (wanted > loan && wanted <= most_loan_bytes(saver) &&
       free_bytes_() - (wanted - loan) >= limit / kBudgetBytesPerUnlentByte &&
       borrowed_[saver].compare_exchange_strong(loan, wanted)) {
     settle_charge();

@@ -67,6 +67,11 @@ class WriteBackRoom {
     if (!admits(saver)) [[unlikely]]
       borrow(static_cast<std::size_t>(saver));
   }
+  /// Disks answer late, so a barrier may also borrow some of the room that is kept for their
+  /// stalls.
+  void note_stall_room(std::size_t bytes) {
+    publish(stall_room_bytes_, static_cast<std::int64_t>(bytes));
+  }
   bool is_copying_large() const { return copying_.load(std::memory_order_relaxed) != 0; }
   /// Evictors hold it from asking for room for a large copy until they have made it.
   SpinLock& large_eviction_turn() { return large_eviction_turn_; }
@@ -88,6 +93,7 @@ class WriteBackRoom {
   std::int64_t used_sixteenths(Saver saver) const;
   bool has_room(std::size_t saver) const;
   void publish_room();
+  std::int64_t most_loan_bytes(std::size_t saver) const;
   void borrow(std::size_t saver);
   void repay(std::size_t saver);
   void count(const Bytes& bytes, int sign);
@@ -100,6 +106,7 @@ class WriteBackRoom {
   /// As of the last count, so that a saver need not read the line that every count writes.
   std::array<std::atomic<bool>, kSavers> had_room_{};
   std::array<std::atomic<std::int64_t>, kSavers> borrowed_{};
+  std::atomic<std::int64_t> stall_room_bytes_{0};
   /// What the arena has been told of: the allowance, the loans, and what is queued beyond them.
   std::atomic<std::int64_t> charged_bytes_{0};
   SpinLock charging_;
