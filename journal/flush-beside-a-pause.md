@@ -65,3 +65,23 @@ Variants were drawn every 33 ms within each run. *Late* is the change in the sha
 | 65 µs sooner on the shared links | −5, +7, +7 | −0.4, +0.1, +0.5 |
 
 We chose 65 µs, and only for a server with a disk. Without disks almost no query is late at this rate, and the first row added 0.7 µs to the mean. On the shared links it made 9 to 16% more dependent batches late.
+
+### The flush
+
+With disks, a flush at 2 M/s takes 200 ms while the disk is quick, and 800 to 1,100 while its syncs are slow. It then goes at its room in the outbox over the time of a sync, and could borrow only a 64th of the budget.
+Yet [up to a quarter](stalled-syncs.md#what-was-built) is kept free for stalls. It may now borrow half of that, up to a 24th of the budget. Flushes took turns, on the idle machine with a crowded host:
+
+| ms, while the disk was slow | As it was | With the larger loan |
+|---|---|---|
+| One run | 960; 1,097; 887; 819; 886; 848; 832 | 822, 659, 587, 493, 547, 524, 549 |
+| Another | 957, 873, 843 | 439, 352, 903, 639 |
+
+Taking turns flatters it a little, since a long flush leaves less to the next. A third run had a quick disk, and showed no difference. The trial went by the free room, which the room for stalls sets.
+The price is that a stall in the middle of a flush finds up to 10 MB less free, of about 60.
+
+| `failure@2e6 --disk`, idle, for 15 s | p99, µs | Bad seconds | Longest flush, ms |
+|---|---|---|---|
+| A calm host, with the trials of repeats and no larger loan | 180, 174, 178 | 1, 0, 0 | 949, 892, 767 |
+| A crowded host, with the chosen repeat and every other loan | 2,461; 231; 272 | 15, 15, 15 | 399; 1,098; 957 |
+
+In the second row the machine's CPUs waited 28, 5 and 12 s for the host's. So **the finished code has had no run on a calm host.**

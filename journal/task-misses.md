@@ -76,3 +76,31 @@ So plain threads hold, and the other two held only in the run on the fastest hos
 These were a line or two each, and were not committed. What is left is to spare a one-hit object its entry, which gained [6% in pipelines](own-fetches.md). A guard needs an entry to point into, so that was not built.
 
 The variants that were switched each second are in [task-misses.patch](task-misses.patch), which applies to b193faa1. The others are in [two-cores.patch](two-cores.patch).
+
+## A second search
+
+**It found nothing for tasks flat out.** A profile has 7.5% in the three waits of a batch's lookup, which are its buckets' page walks, their lines, and its objects' page walks. The rest of the library is in pieces of 4% or less, most of them stalls.
+Variants were drawn every 33 ms, for 12 or 14 s. Standard errors are 0.5 to 0.9.
+
+| Change in `tasks@max`, % | Zen 5 | Zen 3, three runs on a calm host |
+|---|---|---|
+| All of a batch's buckets load in one tight loop | −0.5 | +0.1, +0.1, −0.7 |
+| An object's page is touched as soon as its bucket has come | −0.5 | −1.0, −0.7, −1.0 |
+| Its word of the dirty map loads with it | +0.5 | +1.0, 0, −1.7 |
+| The stacks of ready tasks load together | −0.3 | −0.7, +0.5, +0.1 |
+| The scheduler leaves cancellation on, which is unsafe | +0.2 | +0.6, −0.6, −0.4 |
+| A third fewer rounds between spawns | +1.7, with the next row | 0, +0.2, −0.6 |
+| A keeper's turn every 24 to 28 µs | | +0.1, −0.8, 0 |
+| **A batch's misses leave before its hits load** | | −0.5, −0.3, −0.2 |
+
+The last row was kept for dependent batches, and is a small gain. It changed their late share by −10, −11 and −5% on that host, and by +3, −1 and −5% on a crowded one, with errors of 4 or 5. The mean query was 0.3 µs quicker.
+Never gathering their reads, and never doing so to spare a server, changed nothing. Neither did a quarter less gathering on two cores, nor a later repeat there, in three runs of 8 s on the crowded host.
+
+| Zen 3, with those variants on half of the time, for 12 s | A calm host | A crowded one, with only the last |
+|---|---|---|
+| `tasks@max`, M/s | 13.0, 14.9, 14.2 | 8.8, 10.8, 10.5 |
+| `tasks@9e6`: p99 in µs (bad seconds) | 157 (0), 155 (0), 169 (0) | |
+| `dependent-batches@2e6` | 192 (1), 186 (0), 187 (0) | 2,871 (12), 247 (12), 284 (12) |
+| `2e6 --cores 2`, for 8 s | | 418 (8), 296 (8), 326 (8) |
+
+So the host decides whether these hold, far more than any variant does. The laboratory is [task-misses-2.patch](task-misses-2.patch), which applies to "Let a flush go on past a stalled shard", and must never ship.
