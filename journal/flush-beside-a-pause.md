@@ -19,7 +19,7 @@ A throwaway build printed the pass's progress, its room in the outbox and its li
 
 So there were three causes.
 
-1. A paused server is given up after 750 ms of silence. That is looked at when a client complains, which it does every 250 ms. We saw 577 ms once, and about 820 four times.
+1. A paused server is given up after 750 ms of silence. That is looked at when a client complains, which it does every 250 ms. We saw 577 ms once, and about 820 three times.
 2. Three quarters of the pass could have been done meanwhile. Eviction [already went round a stalled shard](write-back.md#a-stalled-shard), and the pass did not.
 3. A dirty object that moves is listed if the pass has yet to reach its card. But probation turns over many times in a stall, so most of those objects were newer than the flush.
 
