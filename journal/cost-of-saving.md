@@ -82,3 +82,8 @@ It was left as it is. In a mock, Reno, which is not paced, saved at most 11 ns a
 
 In `churn --rate 2e6`, saving and compaction are at most a sixth of a server's profile, and the background thread is often idle. With `--value 2KiB` a write takes 1,080 ns, where it took 1,140. At 2 M/s that is an estimated 7% of a server.
 So the cost of saving is probably not what makes either late. Such a write's time is in fetching, filling and freeing the pieces of values over 2 KiB.
+
+## Not followed up
+
+On Zen 3 a read costs as much in a request of 32 as in one of 5, about 180 ns, though the larger shares its fixed cost among more. On Zen 5 it costs half. So Zen 3 may drop
+prefetches when too many are under way, and a run of writes might lose 50 ns each to that. Smaller batches, or plain loads, were not timed there.
