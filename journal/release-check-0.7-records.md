@@ -58,9 +58,23 @@ a visit out of order in a pipeline, a loop and a batch call, another version's v
 
 ## Found
 
-**A flush can take half a minute with disks and groups.** [The last check](release-check-0.6-records.md#records) saw this too. No promise bounds that time, but in 71020 two handovers were refused after 33 s, and in 71029 a takeover fenced its owner after 30 s.
-It needs no fault. With 15 ms added to each sync, a budget of 96 MiB and about 25 tasks that evict, an eviction took 2 to 5 s, and a flush up to 15 and 26 s (71040, 71041). Without groups that was 8 s (71042), and with only two plain threads 1 s (71038, 71039). All ran at a load of 150.
-By reading, each eviction or flush seals a batch of its own. Batches with groups go one at a time, at three or four syncs each, and are never merged.
+**A crashed owner keeps its heap while every disk stalls.** With syncs of 7 s, an open on another machine threw `HeapInUse` after 3 s, and advised `heap release`. The manual says that it opens at once, or waits for slow disks.
+It showed in 73013, and at four of five crashes in a stall in 73016 and 73017. With syncs of 1 s it did not (73018). The next open after the stall succeeds by itself, and nothing is lost.
+By reading, a server's proof of the owner's end travels in its report, which waits for the log's sync, while the leader counts that time as the owner's silence. It is open.
+
+**A flush can take half a minute with disks and groups.** [The last check](release-check-0.6-records.md#records) saw this too, and found no cause. No promise bounds that time, but in 71020 two handovers were refused after 33 s, and in 71029 a takeover fenced its owner after 30 s.
+It needs no fault, and no starved machine. These runs had 15 ms added to each sync, and a budget of 96 MiB:
+
+| Load | Longest flush, with groups | Without |
+|---|---|---|
+| Pipelines, a loop and about 25 tasks that sometimes evict, at a load of 33 | 19 s (72010) | 3.5 s (72011) |
+| The same, at a load of 150 | 15 and 26 s (71040, 71041) | 8 s (71042) |
+| Two plain threads, at a load of 160 | 1 s (71038, 71039) | Not run |
+
+In 71041 one eviction took 2 to 5 s. By reading, each eviction or flush seals a batch of its own, and batches with groups go one at a time, at three or four syncs each, and are never merged. It is open.
+
+**A guarded write in a full pool throws `Unavailable`,** as the [known issues](../docs/known-issues.md) say under "Growing write". Such runs count as failed here.
+Three of the third pass did, just after a change to the pool's credit. So five of its scenarios were run on f4c80f74 with the same seeds, and three failed there too.
 
 **The manual said that a stepped call throws `PartlyDone`.** `PoolFull` and others keep their type, with the earlier steps made. 0513201d corrects the text.
 
@@ -135,6 +149,11 @@ Each ran once. *Load* is the machine's load average at the end, on 32 cores. Tim
 | `big+kill+crash+flash` 71064 | 81 | 1.5 | 121 | 0.11 | 0.9 | Held |
 | `full+servers+crash+handover+steps` 71065 | 92 | 1.1 | 592 | 0.04 | 1.4 | **Failed:** six `UsageError`s that the manual allows: see above |
 | `drive+flash+readers+handover` 71066 | 83 | 5.4 | 1189 | 0.06 | 0.8 | Held |
+| `full+servers+crash+handover` 73001 | 19 | 2.9 | 498 | 0.30 | 0.7 | Held |
+| `full+stay+flash+servers+crash+clone` 73002 | 20 | 1.7 | 1163 | 0.35 | 0.3 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `full+quota+huge+pause+crash` 73003 | 19 | 2.5 | 968 | 0.36 | 0.9 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `rack+full+crash` 73007 | 19 | 2.4 | 1172 | 0.48 | 0.5 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `full+cut+leader+handover+clone` 73008 | 20 | 2.2 | 1830 | 0.12 | 2.3 | Held |
 
 ### On the product with planted faults
 
@@ -157,3 +176,28 @@ Each ran once. *Load* is the machine's load average at the end, on 32 cores. Tim
 | `corrupt+crash+clone+huge` 72007 | 43 | 3.0 | 439 | 0.36 | 0.4 | Held |
 | `twin+crash+rapid+fast` 72008 | 43 | 2.3 | 91 | 2.36 | 0.2 | Held |
 | `spill+rot+crash+readers` 72009 | 45 | 4.7 | 220 | 0.11 | 1.1 | Held |
+| `drag` 72010 | 33 | 0.5 | 50 | 0.01 | 19.3 | Held |
+| `drag` 72011 | 33 | 0.9 | 311 | 0.00 | 3.5 | Held |
+
+### Third pass, on cc5e171d
+
+| Scenario and seed | Load | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|---|
+| `full+servers+crash+handover` 73001 | 29 | 2.3 | 663 | 0.29 | 0.8 | Held |
+| `full+stay+flash+servers+crash+clone` 73002 | 28 | 1.6 | 356 | 0.34 | 0.8 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `full+quota+huge+pause+crash` 73003 | 29 | 1.9 | 541 | 0.26 | 1.0 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue. The rig's filler also let a `PoolFull` escape. |
+| `full+disk+blackout+crash+readers` 73004 | 30 | 1.6 | 0 | 5.58 | 0.0 | Held |
+| `drive+flash+crash+order` 73005 | 30 | 11.0 | 1717 | 0.01 | 0.1 | Held |
+| `full+stay+quake+crash+links` 73006 | 30 | 1.0 | 681 | 0.16 | 12.2 | Held |
+| `rack+full+crash` 73007 | 25 | 2.3 | 1080 | 0.41 | 0.4 | Held |
+| `full+cut+leader+handover+clone` 73008 | 24 | 2.4 | 778 | 0.46 | 1.1 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `spill+drive+full+crash` 73009 | 24 | 1.8 | 900 | 0.03 | 0.9 | Held |
+| `flash+servers+crash+readers` 73010 | 114 | 4.0 | 126 | 0.11 | 1.0 | Held |
+| `flash+drive+rot+links` 73011 | 117 | 1.4 | 897 | 0.05 | 0.8 | Held |
+| `flash+disk+servers+handover+clone` 73012 | 120 | 1.3 | 19 | 0.09 | 11.5 | Held |
+| `slowdisk+readers+crash+links` 73013 | 149 | 4.0 | 32 | 1.42 | 4.3 | Held, but only since the rig then excused `HeapInUse` beside any fault |
+| `links+cut+pause+fast` 73014 | 150 | 1.5 | 328 | 0.06 | 2.7 | Held |
+| `storm+olddisk+oldetcd+crash+clone+readers` 73015 | 149 | 4.1 | 3 | 3.60 | 3.4 | Held |
+| `stall+crash+rapid` 73016 | 130 | 1.3 | 8 | 0.02 | 3.6 | **Failed:** `HeapInUse` while the disks stalled: see above |
+| `stall+crash+idle` 73017 | 132 | 0.8 | 375 | 0.02 | 7.0 | **Failed:** `HeapInUse` while the disks stalled: see above |
+| `stall+crash+rapid` 73018 | 132 | 1.2 | 81 | 0.02 | 4.8 | Held, with stalls of 1 s |
