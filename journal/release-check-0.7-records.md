@@ -59,7 +59,7 @@ a visit out of order in a pipeline, a loop and a batch call, another version's v
 ## Found
 
 **A crashed owner keeps its heap while every disk stalls.** With syncs of 7 s, an open on another machine threw `HeapInUse` after 3 s, and advised `heap release`. The manual says that it opens at once, or waits for slow disks.
-It showed in 73013, and at four of five crashes in a stall in 73016 and 73017. With syncs of 1 s it did not (73018). The next open after the stall succeeds by itself, and nothing is lost.
+It showed in 73013, and at four crashes early in a stall in 73016 and 73017. With syncs of 1 s it did not (73018). The next open after the stall succeeds by itself, and nothing is lost.
 By reading, a server's proof of the owner's end travels in its report, which waits for the log's sync, while the leader counts that time as the owner's silence. It is open.
 
 **A flush can take half a minute with disks and groups.** [The last check](release-check-0.6-records.md#records) saw this too, and found no cause. No promise bounds that time, but in 71020 two handovers were refused after 33 s, and in 71029 a takeover fenced its owner after 30 s.
