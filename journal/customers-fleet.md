@@ -52,7 +52,7 @@ A rack was lost by cutting it off silently, with the machine of the leader and a
 
 What else the logs showed:
 
-- **With no fault, the bulk load left up to 719 of 19,200 shards short of a copy.** The leader called 15 servers slow in two minutes, and replaced them. All were at the limit of their one core, so no replacement was better.
+- **With no fault, the bulk load left up to 719 of 19,200 shards short of a copy.** The leader called 15 servers slow in two minutes, and replaced them. All were at the limit of their one core, so no replacement was better. [The bug](bugs/bulk-load-gets-servers-replaced-as-slow.md) is open.
 - When every server is over half busy, the spreading of reads never settles. The leader stored about 250 records a second, and moved up to 960 shards at once. One client machine made 34,000 accesses a second then, and 41,000 in a lull.
 - As servers come back from a power cut, the coordinator that hears more of them takes the lead. It changed hands twice, which cost about 2 s.
 

@@ -51,6 +51,9 @@ What is put off is a list of addresses, charged to the budget. A limit of 64 for
 
 **A flush still waits for the server to be replaced.** It now ends about 120 ms after that. So a pause that begins over about 50 ms into a flush, or 300 ms with luck, still takes it past a second. The benchmark does not try that case.
 
+`FlushAtPeak.KnownBugTakesOverASecondIfAServerPausesHalfWay` shows it in simulated time. Its flush is 700 ms of writes, with no outbox, and takes 700 ms with no pause, 752 with one at its start and 1,104 with one half way.
+It does not cover a disk that is too slow, where a test would only show the speed that it had given the disk.
+
 ## With disks
 
 A disk's threads stop the worker [530 times a second, for 108 µs](stalled-syncs.md#still-missed-the-p99), and a read was repeated only after two trips and 80 µs. Repeating sooner had lost at 9 M/s, where a repeat costs a busy thread.

@@ -1,4 +1,6 @@
 // Hot servers, and those that are slow or flapping.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "coordinator/model_pool.hpp"
@@ -220,6 +222,56 @@ TEST_F(Load, AServerThatIsLateFromOverloadIsNotReplacedUnlessItAlsoLosesItsCore)
   EXPECT_TRUE(members(heap).contains(1));
   report_for(500ms, 500, true);
   EXPECT_FALSE(members(heap).contains(1));
+}
+
+/// Every server is as busy as the others, and its disk's threads share its worker's one core.
+class BulkLoad : public Load {
+ protected:
+  // From a real load: journal/bugs/bulk-load-gets-servers-replaced-as-slow.md.
+  static constexpr std::uint32_t kBusyPercent = 70;
+  static constexpr std::uint32_t kAwakeMillicores = 780;
+  static constexpr std::uint32_t kUsuallyStarved = 185;
+  static constexpr std::uint32_t kMostStarved = 325;
+
+  void SetUp() override {
+    start(8);
+    heap_ = open("a", kMiB);
+    for (ModelServer& model : servers) {
+      model.busy_percent = kBusyPercent;
+      model.fills = FillState::kRunning;
+    }
+    all_report(kUsuallyStarved, 3s);
+  }
+
+  void all_report(std::uint32_t starved_millicores, Duration duration) {
+    const LoadReport load{kAwakeMillicores, starved_millicores};
+    for (const Instant end = now + duration; now < end; run_for(250ms)) {
+      for (ServerId id = 1; id <= servers.size(); ++id) leader().machine->receive(id, load, now);
+    }
+  }
+
+  std::ptrdiff_t shards_short_of_a_copy_once_one_is_late() {
+    ask(ReportSlow{.owner = owner(heap_), .server = *members(heap_).begin()});
+    all_report(kUsuallyStarved, 1s);
+    return std::ranges::count_if(record(heap_).shards, [](const Shard& shard) {
+      return std::ranges::count_if(shard.members, &Member::complete) < 2;
+    });
+  }
+
+ private:
+  HeapId heap_ = 0;
+};
+
+TEST_F(BulkLoad, ThatIsSteadyHasNoServerReplaced) {
+  all_report(kUsuallyStarved, 250ms);
+  EXPECT_EQ(shards_short_of_a_copy_once_one_is_late(), 0);
+}
+
+// Expected to fail.
+TEST_F(BulkLoad, KnownBugHasAServerReplacedThoughNoOtherIsBetter) {
+  all_report(kMostStarved, 250ms);
+  const std::ptrdiff_t short_of_a_copy = shards_short_of_a_copy_once_one_is_late();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(short_of_a_copy, 0), "short_of_a_copy");
 }
 
 TEST_F(Load, ASlowServerKeepsTheShardsOfWhichItIsTheOnlyCompleteMember) {

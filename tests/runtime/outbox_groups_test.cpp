@@ -1,5 +1,6 @@
 // Atomic groups in the outbox, against a model pool in which a crash may come after any step, and
 // keep any prefix of what each shard has in flight.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -65,6 +66,11 @@ class ModelPool {
     in_flight_[shard].pop_front();
     apply_records(run.records, saved_);
     run.on_saved();
+  }
+  void acknowledge_all() {
+    for (protocol::ShardIndex shard = 0; shard < kShards; ++shard) {
+      while (!in_flight_[shard].empty()) acknowledge(shard);
+    }
   }
   const Contents& saved() const { return saved_; }
   Contents after_crash(std::mt19937_64& random) const {
@@ -295,6 +301,64 @@ TEST_F(OutboxGroupsTest, GroupsOnTheSameObjectsNeedNoMoreRoomWhileNothingIsSaved
   for (std::uint64_t key = 0; key < kKeys; ++key) {
     EXPECT_EQ(numbers_in(pool.saved())[key], number_of(key));
   }
+}
+
+/// In one *round* the pool saves all that is in flight, as one sync of its disks does.
+class OutboxRoundsTest : public OutboxGroupsTest {
+ protected:
+  static constexpr std::uint64_t kTasks = 25;
+  /// A journal, its shares, the copies and the journal's erasure.
+  static constexpr int kRoundsOfGroups = 4;
+
+  void write_plain(std::uint64_t key) {
+    write({.keys = {key}});
+    Outbox::Copy copy{objects[key], &source};
+    outbox.save({&copy, 1}, Saver::kEviction, false);
+  }
+  void pump_for(Duration length) {
+    for (const Instant end = now + length; now < end;) outbox.pump(now += 10us);
+  }
+  /// The tasks take their turns within one round, and then all is flushed.
+  int rounds_to_flush_after(const std::function<void(std::uint64_t key)>& turn) {
+    for (std::uint64_t task = 0; task < kTasks; ++task) {
+      turn(task % (kKeys - 1));
+      pump_for(500us);
+    }
+    const Ticket ticket = outbox.seal();
+    int rounds = 0;
+    for (pump_for(15ms); rounds < 1000 && !outbox.is_saved(ticket); ++rounds) {
+      pool.acknowledge_all();
+      pump_for(15ms);
+    }
+    EXPECT_TRUE(outbox.is_saved(ticket));
+    for (std::uint64_t key = 0; key < kKeys; ++key) {
+      EXPECT_EQ(numbers_in(pool.saved())[key], number_of(key));
+    }
+    return rounds;
+  }
+};
+
+TEST_F(OutboxRoundsTest, TasksThatFlushPlainWritesShareOneRound) {
+  const int rounds = rounds_to_flush_after([this](std::uint64_t key) {
+    write_plain(key);
+    outbox.seal();
+  });
+  EXPECT_EQ(rounds, 1);
+}
+
+TEST_F(OutboxRoundsTest, GroupsThatComeBehindABatchShareTheNext) {
+  const int rounds =
+      rounds_to_flush_after([this](std::uint64_t key) { write_group({key, key + 1}); });
+  EXPECT_LE(rounds, 2 * kRoundsOfGroups);
+}
+
+// Expected to fail: journal/bugs/flushes-of-groups-take-turns.md.
+TEST_F(OutboxRoundsTest, KnownBugTasksThatFlushGroupsEachWaitForAllBeforeThem) {
+  const int rounds = rounds_to_flush_after([this](std::uint64_t key) {
+    write_group({key, key + 1});
+    outbox.seal();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(rounds, 2 * kRoundsOfGroups), "rounds");
 }
 
 }  // namespace

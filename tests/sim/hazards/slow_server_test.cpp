@@ -1,4 +1,6 @@
 // Servers that answer, but only part of the time.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/safety_rules.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -129,6 +131,41 @@ TEST_F(SlowServer, StaysWhenNoOtherCanTakeItsPlace) {
   write_beside(*sim.servers[0], 200ms, 5s);
   EXPECT_EQ(sim.record().epoch, kEpochOnceOpen);
   audit(sim);
+}
+
+class FlushAtPeak : public Hazard {
+ protected:
+  /// How long a flush of the main job sends for, at its peak and with no fault.
+  static constexpr Duration kPassTime = 700ms;
+  static constexpr std::int64_t kGoalMs = 1000;
+
+  /// The flush is its writes alone. They keep to their pace, as if the outbox had room for all.
+  std::int64_t flush_ms(std::optional<Duration> pause_after) {
+    start({.servers = 8, .shards = 8});
+    Process& sleeper = *sim.servers[holder(0, 0)];
+    const Instant began = world.now();
+    std::vector<Ticket> writes;
+    for (; world.now() < began + kPassTime; world.run_for(2ms)) {
+      if (pause_after && world.now() >= began + *pause_after && !sleeper.paused()) sleeper.pause();
+      writes.push_back(owner->write({{static_cast<Key>(writes.size() % kKeys), 100}}));
+    }
+    for (const Ticket& write : writes) EXPECT_EQ(await(write), Outcome::kOk);
+    const Duration took = world.now() - began;
+    read_all();
+    return took / 1ms;
+  }
+};
+
+TEST_F(FlushAtPeak, EndsWithinASecond) { EXPECT_LE(flush_ms({}), kGoalMs); }
+
+TEST_F(FlushAtPeak, EndsWithinASecondIfAServerPausesAsItBegins) {
+  EXPECT_LE(flush_ms(0ms), kGoalMs);
+}
+
+// Expected to fail: journal/flush-beside-a-pause.md.
+TEST_F(FlushAtPeak, KnownBugTakesOverASecondIfAServerPausesHalfWay) {
+  const std::int64_t took_ms = flush_ms(kPassTime / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(took_ms, kGoalMs), "took_ms");
 }
 
 }  // namespace
