@@ -37,6 +37,24 @@ We did not build the other design, in which the outbox keeps its loan for some s
 
 This was not timed by itself. A calm host causes few loans, and on a crowded one the noise is larger than any gain.
 
+## Together, on the idle machine
+
+`main-job --rate 12e6 --skip-check --each-second`, for 60 s, with the commits in turn on a calm host. Every answer was checked, but not every key at the end. "After" also has the one gain of the next section.
+
+| | Before, cc5e171d | After, 1444c76c |
+|---|---|---|
+| p50, µs | 66, 64, 55 | 61, 59, 62 |
+| p99, µs | 194, 187, 152 | 194, 163, 170 |
+| The worst second's p99, µs | 252; 4,260; 593 | 417, 210, 234 |
+| Bad seconds, of which three are allowed | 10, 9, 2 | 10, 2, 3 |
+| Longest flush, ms | 708, 747, 746 | 749, 749, 758 |
+| Held | 1 of 3 | 2 of 3 |
+
+**So 12 M/s still does not hold in three runs of three, and three runs do not prove a gain.** A usual second's p99 drifts between 140 and 195 µs, presumably with the host, and that decides most runs.
+Four seconds were over 250 µs before, and one after. In four of the six runs, two or three of the first three seconds were bad, while the cache is still warming.
+
+An earlier series met a crowded host. Neither commit of that one had these changes, and all six runs fell behind or missed in every second.
+
 ## The CPU of an access
 
 Variants were drawn at random every 4 ms within one run on the shared machine, and neighbouring slots were compared. A variant that changed nothing came out between −0.2 and +0.2%.
