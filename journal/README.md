@@ -42,9 +42,11 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Who does background work, and what makes a query late? | [upkeep](upkeep.md) |
 | Which queries are late at 12 million a second, and why? | [late-queries](late-queries.md) |
 | What does a keeper's turn cost, and which orders of it lost? | [turns](turns.md) |
+| Which bad seconds did the program cause itself? | [leaving-pages-alone](leaving-pages-alone.md) |
 | How much of a query thread's time may upkeep have? | [upkeep-share](upkeep-share.md) |
 | What grew with idle containers, a smaller cache, or many queries at once? | [no-cliffs](no-cliffs.md) |
 | What do a dead server, a repair and a disk's threads cost the slowest queries? | [failure-at-peak](failure-at-peak.md) |
+| Why did a flush stop beside a paused server? | [flush-beside-a-pause](flush-beside-a-pause.md) |
 | What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
 
 ## Misses
@@ -158,6 +160,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 |---|---|
 | How does a server keep objects? | [server-store](server-store.md) |
 | How cheap can its write be? | [server-writes](server-writes.md) |
+| What is left in the cost of saving? | [cost-of-saving](cost-of-saving.md) |
 | What does a read wait for there? | [server-tail](server-tail.md) |
 | Which of its steps were too long? | [server-steps](server-steps.md) |
 | How is its memory bounded? | [server-bound](server-bound.md) |
@@ -226,7 +229,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Do the bug scripts hold after those rules? | [scripts-after-the-rules](scripts-after-the-rules.md) |
 | Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
-| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) with [its records](release-check-0.6-records.md) and [scripts](release-check-0.6-scripts.md) |
+| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) with [its records](release-check-0.6-records.md) and [scripts](release-check-0.6-scripts.md), [0.7](release-check-0.7.md) with [its records](release-check-0.7-records.md) |
 | What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |
 
 ## Details that left the manual
