@@ -60,7 +60,7 @@ a visit out of order in a pipeline, a loop and a batch call, another version's v
 
 **A crashed owner keeps its heap while every disk stalls.** With syncs of 7 s, an open on another machine threw `HeapInUse` after 3 s, and advised `heap release`. The manual says that it opens at once, or waits for slow disks.
 It showed in 73013, and at four crashes early in a stall in 73016 and 73017. With syncs of 1 s it did not (73018). The next open after the stall succeeds by itself, and nothing is lost.
-By reading, a server's proof of the owner's end travels in its report, which waits for the log's sync, while the leader counts that time as the owner's silence. It is open.
+By reading, a server's proof of the owner's end travels in its report, which waits for the log's sync, while the leader counts that time as the owner's silence. [It is open](bugs/crashed-owner-keeps-its-heap-while-disks-stall.md).
 
 **A flush can take half a minute with disks and groups.** [The last check](release-check-0.6-records.md#records) saw this too, and found no cause. No promise bounds that time, but in 71020 two handovers were refused after 33 s, and in 71029 a takeover fenced its owner after 30 s.
 It needs no fault, and no starved machine. These runs had 15 ms added to each sync, and a budget of 96 MiB:
@@ -71,7 +71,7 @@ It needs no fault, and no starved machine. These runs had 15 ms added to each sy
 | The same, at a load of 150 | 15 and 26 s (71040, 71041) | 8 s (71042) |
 | Two plain threads, at a load of 160 | 1 s (71038, 71039) | Not run |
 
-In 71041 one eviction took 2 to 5 s. By reading, each eviction or flush seals a batch of its own, and batches with groups go one at a time, at three or four syncs each, and are never merged. It is open.
+In 71041 one eviction took 2 to 5 s. By reading, each eviction or flush seals a batch of its own, and batches with groups go one at a time, at three or four syncs each, and are never merged. [A trial confirmed that](bugs/flushes-of-groups-take-turns.md), and it is open.
 
 **A guarded write in a full pool throws `Unavailable`,** as the [known issues](../docs/known-issues.md) say under "Growing write". Such runs count as failed here.
 Three of the third pass did, just after a change to the pool's credit. So five of its scenarios were run on f4c80f74 with the same seeds, and three failed there too.

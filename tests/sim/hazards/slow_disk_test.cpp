@@ -1,4 +1,6 @@
 // Disks that sync slowly, or not at all, under servers that run on.
+#include <gtest/gtest-spi.h>
+
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -204,6 +206,39 @@ TEST_F(SlowDisks, LeaveANewLeaderNobodyToReplace) {
   sim.coordinators[sim.coordinators[0]->status().leading ? 0 : 1] = nullptr;
   EXPECT_FALSE(write_until([&] { return members() != before; }, 30s));
   recover();
+}
+
+class CrashOnSlowDisks : public SlowDisks {
+ protected:
+  Outcome next_open(Duration sync_time, bool is_on_its_machine) {
+    start_with(3);
+    slow_down_all(sync_time);
+    write_for(500ms);
+    crash_owner();
+    owner = &sim.start_owner({.timeout = 120s, .is_beside_last_owner = is_on_its_machine});
+    world.run_until([&] { return owner->opened() != Outcome::kPending; }, 120s);
+    return owner->opened();
+  }
+};
+
+TEST_F(CrashOnSlowDisks, FreesTheHeapWhileSyncsTakeASecond) {
+  EXPECT_EQ(next_open(1s, /*is_on_its_machine=*/false), Outcome::kOk);
+}
+
+TEST_F(CrashOnSlowDisks, FreesItForItsOwnMachineWhileAllStall) {
+  EXPECT_EQ(next_open(7s, /*is_on_its_machine=*/true), Outcome::kOk);
+}
+
+// Expected to fail: journal/bugs/crashed-owner-keeps-its-heap-while-disks-stall.md.
+TEST_F(CrashOnSlowDisks, KnownBugKeepsItFromOtherMachinesWhileAllStall) {
+  const Outcome outcome = next_open(7s, /*is_on_its_machine=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kInUse), "outcome");
+
+  crash_owner();
+  slow_down_all({});
+  world.run_for(15s);
+  reopen({.is_beside_last_owner = false});
+  read_all();
 }
 
 }  // namespace
