@@ -229,7 +229,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Do the bug scripts hold after those rules? | [scripts-after-the-rules](scripts-after-the-rules.md) |
 | Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
-| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) with [its records](release-check-0.6-records.md) and [scripts](release-check-0.6-scripts.md), [0.7](release-check-0.7.md) with [its records](release-check-0.7-records.md) |
+| How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) with [its records](release-check-0.6-records.md) and [scripts](release-check-0.6-scripts.md), [0.7](release-check-0.7.md) with [its records](release-check-0.7-records.md), [program seeds](release-check-0.7-program-seeds.md) |
 | What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |
 
 ## Details that left the manual

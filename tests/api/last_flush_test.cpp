@@ -172,6 +172,32 @@ TEST_F(LastFlush, OfADestroyIsNoneAndWritesInProgressThrow) {
   EXPECT_EQ(texts.size(), 4000U);
 }
 
+// It passes while the bug shows: journal/bugs/failing-destructor-cuts-a-clear-short.md.
+TEST_F(LastFlush, KnownBugOfADestructorThatFailsMakesAClearThrowAfterItsEffect) {
+  std::optional<Heap> heap = Heap::open("last", {.timeout = 3s});
+  auto cache = heap->root<Cache<int, int>>("cache", 1 << 20);
+  const Ptr<int> number = heap->root<int>("number");
+  cache.put(1, 1);
+  heap->flush();
+  ASSERT_TRUE(cache.contains(1));
+  const std::size_t servers = pool_options().servers;
+  for (std::size_t i = 0; i < servers; ++i) pool().pause(cluster::NodeKind::kServer, i);
+  number.store(1);
+
+  PauseGate cut_off("cache.cut_off");
+  std::jthread clearer([&] { EXPECT_THROW(cache.clear(), UsageError); });
+  cut_off.wait_until_reached();
+  EXPECT_FALSE(cache.contains(1));
+  EXPECT_THROW(heap->close(), Unavailable);  // Or else this process would exit with status 74.
+  heap.reset();
+  cut_off.release();
+  clearer.join();
+
+  for (std::size_t i = 0; i < servers; ++i) pool().resume(cluster::NodeKind::kServer, i);
+  Heap next = Heap::open("last");
+  EXPECT_EQ((next.root<Cache<int, int>>("cache", 1 << 20).get(1)), 1);
+}
+
 // What a victim never destroys.
 struct LastingApp {
   Heap heap = Heap::open("last");

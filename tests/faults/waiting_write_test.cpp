@@ -589,6 +589,20 @@ TEST_F(LargeOverdraft, KnownBugIsNotGivenByASmallPoolThatHasRoom) {
                           "Unavailable");
 }
 
+// It passes while the bug shows: journal/bugs/reader-waits-anew-for-each-purchase.md.
+TEST_F(LargeOverdraft, KnownBugKeepsAReaderAsLongAgainForEachPurchase) {
+  start(2);
+  Heap roomy = make_roomy();
+  Map values = roomy.root<Map>("map");
+  pause_the_pool();
+  update_until_a_reader_comes(values, [&](std::string& /*value*/) {
+    EXPECT_THROW(roomy.make<std::string>(8 * kMiB, 'm'), Unavailable);
+    const auto overdue_since = std::chrono::steady_clock::now();
+    EXPECT_THROW(roomy.make<std::string>(8 * kMiB, 'm'), Unavailable);
+    EXPECT_GE(std::chrono::steady_clock::now() - overdue_since, 400ms);
+  });
+}
+
 // Without a reader, the write waits four seconds for a leader that keeps answering.
 TEST_F(LargeOverdraft, IsNotAwaitedLongWhileAReaderWaits) {
   start(3, 64 * kMiB);
