@@ -6,6 +6,7 @@
 #include <list>
 
 #include "base/uncancellable.hpp"
+#include "farheap/errors.hpp"
 #include "transport/socket.hpp"
 #include "transport/stream.hpp"
 
