@@ -4,7 +4,10 @@ A model that wrote none of the code ran these. Clients use only the public API, 
 Each node has its own network namespace, and each disk and flash file its own ext4, so cuts and power cuts are the kernel's.
 [The patch](release-check-0.7-records.patch) makes the whole rig in an empty folder, and its README lists the scenarios' words.
 
-No run has shown lost data or a wrong answer. The pass on the final commit is still to come.
+**No run showed lost data or a wrong answer.** The final pass had 87 runs of 60 s, at a load of 51 to 229. They made 209 M calls of owners and 79 M reads of 318 published versions, with 31,897 flushes, 1,815 owners, 205 handovers and 204 clones.
+About 30 M visits were bound by an earlier one's order alone, 261,000 nodes had come unasked, servers read flash 5.3 M times, and 52,501 of its pages were damaged.
+
+80 of those runs held, and 7 failed. Five met the known issue of a guarded write in a full pool, one a [new known issue](#found), and in one a slow disk was replaced late. With one fault at a time, the longest miss took 1.3 s. In runs with no handover or takeover, a local access took at most 0.05 s.
 
 ## The promises
 
@@ -44,8 +47,8 @@ Three were planted in the product, in a copy of f4c80f74, and one in the disks.
 | A record on flash is used though its checks fail | 71062 | `torn_value`, 111 times, and copies that differ |
 | Disks confirm syncs that they never make, and lose power | 71037 | The run failed, but with no wrong answer: the pool would not open the heap on those disks. |
 
-The others were planted in the records of 71002 and 71003, and each was caught: a lost write, a stale read, a failed write that shows, a gap in a queue, a stale clone, a flipped value, a stale followed node,
-a visit out of order in a pipeline, a loop and a batch call, another version's value, a key that a version's loop lacks, an old version from an open, a refused version that shows, and a version that is removed under its reader.
+The others were planted in the records of 71002, 71003 and 73002, and each was caught: a lost write, a torn group, a stale read, a failed write that shows, a gap in a queue, a stale clone, a flipped value, a stale followed node,
+a visit out of order in a pipeline, a loop and a batch call, another version's value, a key that a version's loop lacks, an old version from an open, a refused version that shows, and a version that is removed under its reader. The record of 71002 had no place for the torn group.
 
 ## Changes to what the check allows
 
@@ -59,10 +62,11 @@ a visit out of order in a pipeline, a loop and a batch call, another version's v
 ## Found
 
 **A crashed owner keeps its heap while every disk stalls.** With syncs of 7 s, an open on another machine threw `HeapInUse` after 3 s, and advised `heap release`. The manual says that it opens at once, or waits for slow disks.
-It showed in 73013, and at four crashes early in a stall in 73016 and 73017. With syncs of 1 s it did not (73018). The next open after the stall succeeds by itself, and nothing is lost.
+It showed in 73013, and at four crashes early in a stall in 73016 and 73017, and in 74017. With syncs of 1 s it did not (73018). The next open after the stall succeeds by itself, and nothing is lost.
 By reading, a server's proof of the owner's end travels in its report, which waits for the log's sync, while the leader counts that time as the owner's silence. [It is open](bugs/crashed-owner-keeps-its-heap-while-disks-stall.md).
 
 **A flush can take half a minute with disks and groups.** [The last check](release-check-0.6-records.md#records) saw this too, and found no cause. No promise bounds that time, but in 71020 two handovers were refused after 33 s, and in 71029 a takeover fenced its owner after 30 s.
+On the final commit a flush took 29 s in 74006, and 80 s in 74106, where every sync took 0.1 to 1 s.
 It needs no fault, and no starved machine. These runs had 15 ms added to each sync, and a budget of 96 MiB:
 
 | Load | Longest flush, with groups | Without |
@@ -74,7 +78,13 @@ It needs no fault, and no starved machine. These runs had 15 ms added to each sy
 In 71041 one eviction took 2 to 5 s. By reading, each eviction or flush seals a batch of its own, and batches with groups go one at a time, at three or four syncs each, and are never merged. [A trial confirmed that](bugs/flushes-of-groups-take-turns.md), and it is open.
 
 **A guarded write in a full pool throws `Unavailable`,** as the [known issues](../docs/known-issues.md) say under "Growing write". Such runs count as failed here.
-Three of the third pass did, just after a change to the pool's credit. So five of its scenarios were run on f4c80f74 with the same seeds, and three failed there too.
+Five of the final pass did, and every such error in them had that message. Three of the third pass did, just after a change to the pool's credit. So five of its scenarios were run on f4c80f74 with the same seeds, and three failed there too.
+
+**Once, a crash beside two planned stops left the heap locked** (74005). Two of four servers with no disk were handing their shards over as the owner and three openers were killed, and ended 0.5 s later. The next open threw `HeapInUse`, and the rig ran `heap release`.
+The manual excuses servers that were down, and these were not yet. Our guess is that both of the owner's lifelines led to them. Nine runs that were aimed at it, with about 300 crashes beside drains and stops, did not repeat it (74101 to 74105, 74111 to 74114). So it is only a lead.
+
+**A disk was replaced 2 s after all disks had become equally slow** (74048). Until about 4 s before the verdict, that disk alone had taken 1.5 s for a sync, and the leader remembers a slow sync for up to 4 s.
+We think that this explains it. The check was left as it is. Two runs in which no disk was ever slow alone replaced nothing (74106, 74107).
 
 **The manual said that a stepped call throws `PartlyDone`.** `PoolFull` and others keep their type, with the earlier steps made. 0513201d corrects the text.
 
@@ -201,3 +211,95 @@ Each ran once. *Load* is the machine's load average at the end, on 32 cores. Tim
 | `stall+crash+rapid` 73016 | 130 | 1.3 | 8 | 0.02 | 3.6 | **Failed:** `HeapInUse` while the disks stalled: see above |
 | `stall+crash+idle` 73017 | 132 | 0.8 | 375 | 0.02 | 7.0 | **Failed:** `HeapInUse` while the disks stalled: see above |
 | `stall+crash+rapid` 73018 | 132 | 1.2 | 81 | 0.02 | 4.8 | Held, with stalls of 1 s |
+
+### Final pass, on bfefbbc6
+
+| Scenario and seed | Load | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|---|
+| `pause+crash+fast+clone` 74001 | 110 | 4.5 | 1958 | 0.05 | 0.9 | Held |
+| `pause+disk+crash+order` 74002 | 110 | 7.1 | 54 | 0.10 | 1.5 | Held |
+| `cut+pause+crash+handover+order` 74003 | 109 | 7.4 | 1718 | 0.09 | 0.9 | Held |
+| `slowdisk+crash+fast+clone` 74004 | 110 | 2.0 | 20 | 0.03 | 10.8 | Held |
+| `servers+crash+handover+clone+order` 74005 | 133 | 4.1 | 77 | 0.08 | 2.4 | Held, but the heap needed `heap release`: see above |
+| `servers+disk+crash+handover+clone+readers` 74006 | 133 | 4.5 | 22 | 0.09 | 28.9 | Held |
+| `spill+rot+polite+clone+keep` 74007 | 132 | 2.5 | 132 | 0.15 | 13.1 | Held |
+| `full+servers+crash+handover+steps` 74008 | 133 | 0.8 | 321 | 0.47 | 1.0 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `huge+servers+crash+clone` 74009 | 206 | 1.8 | 390 | 0.56 | 1.8 | Held. A clone gave up after three new starts. |
+| `order+fast+servers+fence` 74010 | 200 | 5.0 | 90 | 0.35 | 1.7 | Held |
+| `links+cut+pause+fast` 74011 | 203 | 2.6 | 39 | 0.07 | 1.2 | Held |
+| `storm+crash+clone+readers+spill` 74012 | 174 | 1.9 | 6 | 5.15 | 2.4 | Held. Two clones gave up. |
+| `corrupt+crash+clone+huge` 74013 | 159 | 1.3 | 86 | 0.70 | 2.4 | Held |
+| `spill+rot+crash+readers` 74014 | 155 | 2.1 | 62 | 0.14 | 2.5 | Held |
+| `full+stay+flash+servers+crash+clone` 74015 | 153 | 1.3 | 280 | 0.23 | 2.4 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `spill+drive+links+crash` 74016 | 138 | 1.3 | 55 | 0.10 | 0.7 | Held |
+| `slowdisk+readers+crash+links` 74017 | 135 | 3.9 | 11 | 0.05 | 5.1 | **Failed:** `HeapInUse` while the disks stalled: see above |
+| `twin+crash+rapid+fast` 74018 | 133 | 1.2 | 3 | 1.86 | 1.5 | Held |
+| `flash+servers+links+readers` 74019 | 133 | 3.0 | 71 | 0.27 | 3.6 | Held |
+| `quake+slow+crash+handover+order` 74020 | 144 | 1.5 | 418 | 1.71 | 1.4 | Held |
+| `crash+handover+clone+readers+links` 74021 | 162 | 5.1 | 241 | 0.07 | 3.8 | Held |
+| `two+crash+clone+readers` 74022 | 162 | 4.2 | 22 | 1.78 | 0.5 | Held |
+| `steps+crash+rapid+servers+clone` 74023 | 165 | 1.8 | 11 | 0.06 | 0.7 | Held |
+| `twin+slow+crash+links+readers` 74024 | 138 | 3.9 | 43 | 10.27 | 1.1 | Held |
+| `leader+handover+fence+clone+intruder+readers` 74025 | 148 | 4.5 | 91 | 0.07 | 0.7 | Held |
+| `storm+olddisk+oldetcd+idle+crash` 74026 | 142 | 0.8 | 157 | 3.76 | 0.8 | Held |
+| `forget+disk+crash+clone` 74027 | 142 | 1.4 | 333 | 3.94 | 1.6 | Held |
+| `full+kill+crash+handover+order` 74028 | 134 | 3.4 | 583 | 0.25 | 1.4 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `rack+crash+clone+keep+readers` 74029 | 128 | 4.7 | 391 | 0.30 | 2.5 | Held |
+| `swap+disk+leader+crash+readers` 74030 | 128 | 3.9 | 65 | 1.08 | 3.1 | Held |
+| `etcd+crash+handover+clone+readers` 74031 | 119 | 4.3 | 994 | 0.08 | 0.9 | Held |
+| `short+outage+pause+crash+handover+order` 74032 | 111 | 7.2 | 801 | 0.25 | 1.0 | Held |
+| `stop+disk+control+handover+readers` 74033 | 112 | 5.2 | 29 | 0.06 | 15.0 | Held |
+| `corrupt+polite+readers+crash` 74034 | 112 | 6.7 | 197 | 0.21 | 0.9 | Held |
+| `blackout+crash+steps+flash` 74035 | 107 | 0.1 | 2 | 0.01 | 0.9 | Held |
+| `mayhem+idle+crash` 74036 | 105 | 1.3 | 284 | 1.95 | 2.0 | Held |
+| `lag+crash+readers` 74037 | 104 | 5.5 | 18 | 0.35 | 8.9 | Held |
+| `lag+idle+crash+rapid` 74038 | 106 | 1.2 | 580 | 0.03 | 2.3 | Held |
+| `lag+handover+crash+clone` 74039 | 107 | 0.7 | 9 | 0.12 | 10.5 | Held |
+| `sickdisk+handover+clone+order` 74040 | 126 | 5.9 | 76 | 0.07 | 18.7 | Held |
+| `sickdisk+crash+readers` 74041 | 127 | 4.8 | 69 | 0.07 | 3.8 | Held |
+| `spill+rotall+crash+links` 74042 | 126 | 1.2 | 38 | 0.10 | 0.6 | Held |
+| `flash+rot+disk+crash+clone+readers` 74043 | 127 | 4.4 | 24 | 0.13 | 4.9 | Held |
+| `huge+servers+crash+clone+spill` 74044 | 126 | 1.4 | 258 | 1.32 | 3.7 | Held |
+| `readers+lapse+kill` 74045 | 112 | 8.1 | 2292 | 0.51 | 3.0 | Held |
+| `storm+oldetcd+readers+idle` 74046 | 122 | 1.9 | 1193 | 9.79 | 9.2 | Held |
+| `full+readers+servers` 74047 | 119 | 4.7 | 173 | 0.07 | 1.0 | Held |
+| `slowdisk+order+handover` 74048 | 116 | 6.6 | 44 | 0.03 | 13.0 | **Failed:** a server was replaced while all disks were slow: see above |
+| `links+quake+fast` 74049 | 116 | 2.6 | 20 | 0.11 | 5.8 | Held |
+| `spill+quake+handover+clone` 74050 | 121 | 1.9 | 311 | 2.75 | 9.6 | Held |
+| `etcd+readers+clone+keep+disk` 74051 | 121 | 6.3 | 181 | 0.09 | 7.5 | Held |
+| `outage+intruder+leader+crash+readers` 74052 | 126 | 3.1 | 114 | 0.08 | 1.5 | Held |
+| `forget+readers+crash` 74053 | 126 | 4.2 | 345 | 3.98 | 3.8 | Held |
+| `big+kill+crash+flash` 74054 | 121 | 0.8 | 15 | 0.13 | 1.6 | Held |
+| `drive+flash+readers+handover` 74055 | 121 | 3.3 | 74 | 0.10 | 2.9 | Held |
+| `quota+servers+crash+order` 74056 | 97 | 5.6 | 1145 | 0.06 | 0.8 | Held |
+| `rack+full+crash` 74057 | 92 | 2.0 | 1331 | 0.37 | 0.4 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `full+disk+blackout+crash+readers` 74058 | 79 | 2.3 | 2 | 4.15 | 1.2 | Held |
+| `full+stay+quake+crash+links` 74059 | 75 | 1.3 | 959 | 8.35 | 2.5 | Held |
+| `full+cut+leader+handover+clone` 74060 | 72 | 2.6 | 1059 | 0.28 | 2.6 | Held |
+| `full+quota+huge+pause+crash` 74061 | 68 | 2.5 | 2142 | 0.36 | 1.4 | **Failed:** `Unavailable` from a guarded write in a full pool, a known issue |
+| `links+swap+disk+clone` 74062 | 58 | 1.7 | 110 | 0.04 | 1.4 | Held |
+| `servers+control+crash+handover+fence+intruder+steps` 74063 | 60 | 2.7 | 1003 | 0.04 | 2.8 | Held |
+| `storm+crash+rapid+idle` 74064 | 52 | 1.7 | 116 | 0.68 | 0.0 | Held |
+| `short+servers+crash` 74065 | 51 | 4.1 | 515 | 0.01 | 0.7 | Held |
+| `two+crash+steps+clone` 74066 | 62 | 4.4 | 729 | 0.03 | 1.2 | Held |
+| `quake+outage+intruder+fence+handover` 74067 | 62 | 1.4 | 1646 | 0.87 | 2.9 | Held |
+| `full+stop+disk+handover+steps` 74068 | 67 | 1.3 | 227 | 0.34 | 3.9 | Held |
+| `full+etcd+crash+clone` 74069 | 66 | 1.7 | 372 | 0.03 | 1.0 | Held |
+| `fast+servers+crash+handover` 74070 | 60 | 9.5 | 799 | 0.03 | 2.2 | Held |
+| `huge+disk+storm+crash` 74071 | 60 | 1.0 | 26 | 7.58 | 9.3 | Held |
+| `storm+olddisk+oldetcd+crash+clone+readers` 74072 | 87 | 5.2 | 27 | 13.78 | 1.4 | Held |
+| `leave+crash+rapid` 74101 | 135 | 3.6 | 410 | 0.04 | 0.3 | Held |
+| `leave+crash+rapid+idle` 74102 | 135 | 1.9 | 118 | 0.04 | 0.1 | Held |
+| `leave+crash+rapid+order` 74103 | 220 | 3.4 | 128 | 0.10 | 0.2 | Held |
+| `leave+crash+rapid+idle` 74104 | 135 | 2.1 | 103 | 0.04 | 0.0 | Held, with one drain at a time |
+| `leave+crash+rapid` 74105 | 220 | 1.9 | 134 | 0.07 | 0.4 | Held, with one drain at a time |
+| `even+order+handover` 74106 | 221 | 2.4 | 21 | 0.03 | 79.6 | Held |
+| `even+crash+readers` 74107 | 229 | 5.0 | 25 | 0.04 | 13.1 | Held |
+| `polite+crash+rapid` 74111 | 136 | 3.2 | 359 | 0.03 | 0.2 | Held |
+| `polite+crash+rapid+order` 74112 | 133 | 5.9 | 527 | 0.02 | 0.2 | Held |
+| `polite+crash+rapid+idle` 74113 | 136 | 2.0 | 78 | 0.03 | 0.0 | Held |
+| `polite+crash+rapid+links` 74114 | 136 | 3.0 | 120 | 0.04 | 0.4 | Held |
+| `pause+crash+rapid+fast` 74115 | 142 | 3.8 | 784 | 0.05 | 0.5 | Held |
+| `pause+disk+crash+fast+huge` 74116 | 142 | 2.2 | 41 | 0.34 | 2.6 | Held |
+| `twin+crash+order+clone` 74117 | 142 | 8.4 | 879 | 0.06 | 0.8 | Held |
+| `quake+disk+crash+fast` 74118 | 138 | 2.1 | 71 | 0.03 | 12.2 | Held |
