@@ -44,6 +44,13 @@ struct MapEntry {
   FARHEAP_NUMBERED_FIELDS(field<1>(key), field<2>(value))
 };
 
+/// An item of a vector of vectors. Repeating its own items would not show where it ends.
+template <class Items>
+struct InnerVector {
+  Items items;
+  FARHEAP_NUMBERED_FIELDS(field<1>(items))
+};
+
 /// Not protozero's writer, which appends a byte at a time and leaves out a struct with no bytes.
 class NumberedWriter {
  public:
@@ -69,6 +76,10 @@ class NumberedWriter {
   template <class T>
   void put(std::uint32_t number, const std::vector<T>& items) {
     for (const T& item : items) put(number, item);
+  }
+  template <class T>
+  void put(std::uint32_t number, const std::vector<std::vector<T>>& vectors) {
+    for (const auto& items : vectors) put(number, InnerVector<const std::vector<T>&>{items});
   }
   template <class T>
   void put(std::uint32_t number, const std::set<T>& items) {
@@ -154,6 +165,12 @@ class NumberedReader {
   template <class T>
   bool get(protozero::pbf_reader& in, std::vector<T>& items) {
     return take_room(sizeof(T)) && get(in, items.emplace_back());
+  }
+  template <class T>
+  bool get(protozero::pbf_reader& in, std::vector<std::vector<T>>& vectors) {
+    if (!take_room(sizeof(std::vector<T>))) return false;
+    InnerVector<std::vector<T>&> inner{vectors.emplace_back()};
+    return get(in, inner);
   }
   template <class T>
   bool get(protozero::pbf_reader& in, std::set<T>& items) {

@@ -11,7 +11,8 @@
 // `kLast` makes the message malformed, so send a new value only to a peer whose release has it.
 //
 // A field is a bool, an unsigned integer, an enum, a string, a struct with numbered fields, or a
-// stored struct with FARHEAP_FIELDS. It may also be an optional, vector, set or map of those.
+// stored struct with FARHEAP_FIELDS. It may also be an optional, vector, set or map of those, or a
+// vector of such vectors.
 #pragma once
 
 #include <cstdint>

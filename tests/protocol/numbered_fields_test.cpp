@@ -100,6 +100,12 @@ TEST(NumberedFields, EveryTypeComesBackEvenIfZeroOrEmpty) {
   }
 }
 
+TEST(NumberedFields, AVectorOfVectorsKeepsItsShape) {
+  const StillReading sent{.holders = {{1, 2}, {}, {3}}};
+  const auto read = std::get<StillReading>(decode_control(encode_control(sent)).value());
+  EXPECT_EQ(read.holders, sent.holders);
+}
+
 // Later releases must go on reading these very bytes.
 TEST(NumberedFields, AreInTheProtocolBuffersEncoding) {
   const LaterMessage message = later_close(300);
