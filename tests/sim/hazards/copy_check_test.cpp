@@ -90,6 +90,34 @@ TEST(SubstitutesCheck, SoDoesAWatermarkForAWriteInTheSourcesTail) {
   }
 }
 
+/// The verdict of `accept-loss` on a last whole copy. Its fill brought an owner's first write, and
+/// it took that other one with no watermark. The second is saved, as its twin's substitute hears,
+/// and the check has pulled the substitute's tail.
+CopyCheck::Verdict judge_last_copy(std::optional<std::uint64_t> taken) {
+  protocol::Extent own{.since = 0, .sure_in = 17, .earlier_newest = {2, 1}};
+  own.note_page({1, 93}, 16, {1, protocol::Version{1, 93}, true});
+  if (taken) {
+    own.note_sent(2, 17);
+    own.note_writes({2, *taken}, {2, *taken});
+  }
+  protocol::Extent substitute{.since = 21};
+  substitute.note_watermark({2, 2}, 21);
+  substitute.set_idle_start(true);
+  CopyCheck check({.epoch = 30, .members = {{1}, {2, 21}}}, 1, {own, {1, 93}, {2, 11}}, 29);
+  check.hear(2, {substitute, {2, 2}, {2, 11}, true});
+  check.waive();
+  return check.verdict();
+}
+
+TEST(LastCopysCheck, CountsTheWritesThatFollowedItsFillThoughNoWatermarkDid) {
+  EXPECT_EQ(judge_last_copy(2), CopyCheck::Verdict::kSound);
+}
+
+TEST(LastCopysCheck, CountsNoPulledTailAndNoWriteAfterAGap) {
+  EXPECT_EQ(judge_last_copy(std::nullopt), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_last_copy(3), CopyCheck::Verdict::kOld);
+}
+
 /// The check of that substitute, when a second came after it, and then the member.
 CopyCheck check_first_of_two_substitutes(const protocol::Extent& of_member) {
   const protocol::ServerId second = protocol::id_with_disk(0);

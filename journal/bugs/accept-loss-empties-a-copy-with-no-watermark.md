@@ -1,0 +1,17 @@
+# `accept-loss` empties a sound copy that has had no watermark
+
+**Found by** seed 1200012363 of `--disks --absences`, on bfefbbc6. It lost saved writes. It was never seen on a real pool.
+
+**How it showed.** A server with a disk was filled while a new owner levelled the shard, and was killed before the owner's first watermark reached it. Its twin, which had no disk, then died, and etcd went back.
+The operator ran `accept-loss`. The leader emptied that last whole copy as "old or damaged", and the shard was lost.
+
+**Cause.** The fill brought the owner's first write, 2.1, and the owner then sent 2.2. An extent's `through` follows only writes that go on from it, so it stayed at 1.93. The twin's substitute had heard that 2.2 was saved.
+The check allowed for saved writes that a fill had brought, up to `earlier_newest`, but not for those that came after. So that watermark passed for proof that the disk was old.
+
+**Fix.** On a whole copy that has had no watermark, `earlier_newest` follows the owner's writes that go on from it. It is logged with them, and the format is the same. For such a copy, only that allowance reads it.
+
+**Tried and dropped.** Comparing the watermark with the copy's newest write also passed the seed. But the check itself pulls the substitute's tail, so a disk that truly lacked 2.2 would have passed, and given old values.
+
+**Test.** `LastCopysCheck.*` builds the seed's extents. Its second test holds the cases that must still count as old.
+
+**Not traced.** A filling member whose watermark has a date gets no such allowance. No seed has shown that, and it may not be reachable.
