@@ -171,6 +171,50 @@ TEST_F(Credit, KnownBugWritesThatAPausedServerTookAreClaimedAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
 }
 
+/// A full pool's spare server restarts empty and pauses. It takes a copy as soon as it resumes.
+class CreditOfANewServer : public Credit {
+ protected:
+  /// The heap's bytes, and the credit that the server has then sold.
+  std::uint64_t promised_bytes(bool is_sent_an_allowance) {
+    start({.servers = 3, .shards = 1, .capacity_bytes = kMiB});
+    EXPECT_EQ(fill(), Outcome::kPoolFull);
+    const std::size_t first = holder(0, 0);
+    const std::size_t second = holder(0, 1);
+    const std::size_t spare = 3 - first - second;
+    // A new leader sends no allowance until it has heard the holders.
+    if (!is_sent_an_allowance) {
+      for (const std::size_t server : {first, second})
+        sim.network.block(server_address(server), coordinator_address(0));
+      sim.start_coordinator(0);
+    }
+    sim.start_server(spare);
+    world.run_for(2s);
+    sim.servers[spare]->pause();
+    world.run_for(1s);
+    heal();
+    // Before it is called silent, and just after one of the leader's rounds.
+    world.run_for(1570ms);
+    sim.servers[spare]->resume();
+    world.run_for(5ms);
+    sim.kill(second);
+    owner->write({{next, 8 * kValueBytes}});
+    world.run_for(20ms);
+    EXPECT_TRUE(shard(0).holds(sim.servers[spare]->id()));
+    return sim.heap_bytes() + sim.servers[spare]->balance().credit_bytes;
+  }
+};
+
+TEST_F(CreditOfANewServer, IsWithinTheLimitOnceItHasAnAllowance) {
+  const std::uint64_t promised = promised_bytes(/*is_sent_an_allowance=*/true);
+  EXPECT_LE(promised, sim.limit_bytes());
+}
+
+// Expected to fail: journal/bugs/new-server-sells-before-its-first-allowance.md.
+TEST_F(CreditOfANewServer, KnownBugIsSoldBeforeItsFirstAllowance) {
+  const std::uint64_t promised = promised_bytes(/*is_sent_an_allowance=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(promised, sim.limit_bytes()), "promised");
+}
+
 class CreditAfterAReturn : public Credit, public ::testing::WithParamInterface<int> {};
 
 // The parameter is when the server drops them, in ms, between two of the leader's sweeps.

@@ -1,4 +1,6 @@
 // Publishing, leases and readers, each under one forced fault.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/published_heap.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -136,6 +138,40 @@ TEST_F(PublishedHeap, SurvivesAnEtcdFromBeforeIt) {
   const Owner& late = sim.start_owner();
   world.run_for(1s);
   EXPECT_EQ(late.opened(), Outcome::kNotFound);
+}
+
+/// A key is erased, the heap is published, and one disk then goes back a little.
+class PublishedOnAnOldDisk : public PublishedHeap {
+ protected:
+  /// Its image has every write. It is taken that long after the erasure is saved.
+  bool keeps_tombstone(Duration wait) {
+    start({.shards = 1, .disks = 3});
+    const std::size_t server = holder(0, 0);
+    const Ticket erased = owner->write({{0}});
+    while (erased->outcome == Outcome::kPending) world.run_for(10us);
+    world.run_for(wait);
+    const SimulatedDisk::Image image = sim.disk(server)->image();
+    publish();
+    sim.spoil_disk(server, [&](SimulatedDisk& disk) { disk.restore(image); });
+    sim.start_server(server);
+    world.run_for(60s);
+    open_to_read();
+    EXPECT_EQ(holder(0, 0), server);
+    EXPECT_FALSE(sim.servers[server]->has_doubts());
+    for (Key key = 0; key < kKeys; ++key) owner->read_each_copy(key);
+    read_all();
+    return sim.servers[server]->has_tombstone(sim.record().heap, 0);
+  }
+};
+
+TEST_F(PublishedOnAnOldDisk, KeepsNoTombstoneIfThatHasTheLastWatermark) {
+  EXPECT_FALSE(keeps_tombstone(5s));
+}
+
+// Expected to fail: journal/bugs/published-copy-misses-its-last-watermark.md.
+TEST_F(PublishedOnAnOldDisk, KnownBugKeepsATombstoneIfThatLacksIt) {
+  const bool is_kept = keeps_tombstone(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_kept), "is_kept");
 }
 
 TEST_F(PublishedHeap, IsReadWhileEveryShardMovesAway) {
