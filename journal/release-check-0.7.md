@@ -1,23 +1,41 @@
 # The release check of 0.7: upgrades, scripts and a fresh clone
 
-A model that wrote none of the checked code ran this. A first pass was on f4c80f74, on a machine of 32 cores at a load of 60 to 200.
-It found no loss and no wrong answer, and [one silent leak](bugs/each-handover-leaks-what-temporaries-own.md). The checker fixed that itself, in f6f5563d.
+A model that wrote none of the checked code ran this. The first pass was on f4c80f74, and the second on bfefbbc6, on a machine of 32 cores at a load of 50 to 200.
+They found no loss and no wrong answer, and [one silent leak](bugs/each-handover-leaks-what-temporaries-own.md). The checker fixed that itself, in f6f5563d.
+
+Other checks then led to two fixes, of exports and of `accept-loss`. So a third pass, on b10a7f3f, repeated the upgrades, the examples and 47 scripts. The fresh clone did not meet that commit.
 
 ## A fresh clone on two cores
 
 The clone had two cores to itself, and 24 GiB. The other cores were busy, which slows these too.
 
-| Step | First pass |
+| Step | First pass | Second pass |
+|---|---|---|
+| `make demo` | Passed in 12.2 minutes. The clean build took 22 core-minutes, and 2.3 GiB. | Passed in 11 minutes, after a pull |
+| The build of `make test`, after that | 21 minutes, and 41 core-minutes | Not run |
+| Its tests | Of 4,383, none failed, in 48 minutes and 3.9 GiB. Two are disabled. Three skipped themselves: two that read outside data, and a known bug's. | [Only a part](#tests-of-the-second-pass) |
+
+No test needed a change for two cores.
+
+### Tests of the second pass
+
+There was no time for the whole of `make test`. So another GCC build of bfefbbc6 ran these, on the same two cores and two at a time.
+
+| Tests | Result |
 |---|---|
-| `make demo` | Passed in 12.2 minutes. The clean build took 22 core-minutes, and 2.3 GiB. |
-| The build of `make test`, after that | 21 minutes, and 41 core-minutes |
-| Its 4,383 tests | Under way |
+| Every test program but those of containers, the API, frames, the command and faults, with the examples and the fault tests of handovers, temporaries, stalled shards and lost settings | All 2,378 passed |
+| Those of the command, the benchmarks and `farheap-chaos` | All 170, 65 and 29 passed |
+| The first 81 of the 359 other fault tests | 79 passed. The checker's own stop time cut two off, after 3 and 6 s. Run again, both passed. |
+
+Left out were the other 278 fault tests, those of containers, the API and frames, the planted bugs, the refusals to compile, and the simulators' seeds. They ran on two cores only in the first pass.
 
 ## Upgrades
 
 The checker wrote its own load, which builds against every release. Each step is a function of its number, so a later program can rebuild the whole model.
 It checks every read, and all of the heap at each opening. Any exception fails the run. It uses a map with uneven keys and values of up to 270 KB, two vectors, a queue, a list, chains of pointers, a cache and a frame.
 From 0.3 it adds an ordered map, groups and owning fields, and from 0.5 a `ListMap` and pipelines. Old releases were built from the history with Clang 19: 0.6.0 at `-O1`, and the others at `-O0`.
+
+Every row passed once in the second pass, and once in the third.
 
 | Run | What happens | First pass |
 |---|---|---|
@@ -37,7 +55,7 @@ Their stored fixtures hold only a 0.3 export, and 0.5's and 0.6's disks. Formats
 ## The bug scripts
 
 All 347 scripts of earlier bugs were taken, eight at once, each on the installed programs in namespaces of its own. Their programs were built by GCC 12 with a precompiled header, at `-O1`, or `-O0` for those that try forms of a statement.
-No control was run, but for those that a script runs itself. In the first run 321 held. These are the other 26:
+No control was run, but for those that a script runs itself. In the first pass 321 held at once. These are the other 26:
 
 | Scripts | First run | Then |
 |---|---|---|
@@ -57,3 +75,9 @@ No control was run, but for those that a script runs itself. In the first run 32
 
 Thirteen more were ported before their first run, as [before](scripts-after-the-rules.md): three with `kNoPointersElsewhere`, two with `pool recover`, one with `--accept-loss`, and seven for forms that 0.6.0 already refused.
 Nobody else has checked the ports. Seven of those that held test nothing at run time: five are refused by the compiler, and two only see that the manual's recipe has changed.
+
+**In the second pass, 340 of 346 held,** each in one run as ported. The script for the old etcd was left out. Five showed known issues: those above, less `server-start-undoes-patched-code`, which had been fixed.
+The sixth was `hash-map-loop-in-group-throws`.
+
+**In the third pass, all 47 held.** They are those whose scripts export, import or clone a heap, accept a loss, or give servers disks, less two slow ones.
+That pass's live upgrades also had both releases export and clone an open heap under the new leader.
