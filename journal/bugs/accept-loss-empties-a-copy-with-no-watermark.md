@@ -14,4 +14,14 @@ The check allowed for saved writes that a fill had brought, up to `earlier_newes
 
 **Test.** `LastCopysCheck.*` builds the seed's extents. Its second test holds the cases that must still count as old.
 
-**Not traced.** A filling member whose watermark has a date gets no such allowance. No seed has shown that, and it may not be reachable.
+**What it gives up,** as a second reading found. A fill sets `earlier_newest` to the copy's newest write, which can lie past a write that it refused. So only a gap after the fill is noticed.
+A disk that goes back to just then, by too little to be known as old, can now pass an `accept-loss` without that write. It passed before too, if the substitute's watermark was no later than the fill's end. That is the [limit](../../docs/limits.md) on a disk's last second.
+
+## Still open
+
+That reading also found two siblings, which empty a sound last copy in the same way. Each test builds the extents and gets the wrong verdict. Neither has been seen in a seed or on a real pool, and they came too late in the release to change.
+
+| `LastCopysCheck.KnownBug...` | Cause |
+|---|---|
+| `MissesTheWritesAfterAFirstWatermarkThatLags` | The copy takes 2.2 and 2.3, and then 2.4 with the watermark 2.2. Neither `through` nor `earlier_newest` follows 2.4, until a watermark catches up with the writes. |
+| `MissesAWriteThatWasSavedAfterTheSubstituteCame` | The substitute took a write before its first watermark, which therefore has a date. `weigh_watermark` makes no allowance for a fill's tail then. |

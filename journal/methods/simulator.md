@@ -9,7 +9,7 @@ the containers over the same simulated pool.
 simulated network, clock and etcd. One seed always gives one history.
 
 It prints each failing seed, then a JSON object, and exits non-zero if any failed. A seed replays only
-on the same commit, under GCC and Clang alike.
+on the same commit. With `--disks` it needs the same compiler too, since GCC and Clang make the two draws of `Nemesis::spoil_disk` in opposite orders.
 
 ## One seed
 

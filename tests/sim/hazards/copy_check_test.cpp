@@ -1,6 +1,7 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -90,32 +91,64 @@ TEST(SubstitutesCheck, SoDoesAWatermarkForAWriteInTheSourcesTail) {
   }
 }
 
-/// The verdict of `accept-loss` on a last whole copy. Its fill brought an owner's first write, and
-/// it took that other one with no watermark. The second is saved, as its twin's substitute hears,
-/// and the check has pulled the substitute's tail.
-CopyCheck::Verdict judge_last_copy(std::optional<std::uint64_t> taken) {
+/// A whole copy whose fill brought an owner's first write. It took those next, with no watermark.
+protocol::Extent filled_and_sent(std::initializer_list<std::uint64_t> numbers) {
   protocol::Extent own{.since = 0, .sure_in = 17, .earlier_newest = {2, 1}};
   own.note_page({1, 93}, 16, {1, protocol::Version{1, 93}, true});
-  if (taken) {
+  for (const std::uint64_t number : numbers) {
     own.note_sent(2, 17);
-    own.note_writes({2, *taken}, {2, *taken});
+    own.note_writes({2, number}, {2, number});
   }
+  return own;
+}
+
+/// Its twin's substitute, which hears that so many of that owner's writes were saved before it
+/// came.
+protocol::Extent substitute_after(std::uint64_t saved) {
   protocol::Extent substitute{.since = 21};
-  substitute.note_watermark({2, 2}, 21);
+  substitute.note_watermark({2, saved}, 21);
   substitute.set_idle_start(true);
-  CopyCheck check({.epoch = 30, .members = {{1}, {2, 21}}}, 1, {own, {1, 93}, {2, 11}}, 29);
-  check.hear(2, {substitute, {2, 2}, {2, 11}, true});
+  return substitute;
+}
+
+/// The verdict of `accept-loss` on that copy, once the check has pulled the substitute's tail.
+CopyCheck::Verdict judge_last_copy(const protocol::Extent& own,
+                                   const protocol::Extent& substitute) {
+  CopyCheck check({.epoch = 30, .members = {{1}, {2, 21}}}, 1, {own, own.last_saved, {2, 11}}, 29);
+  check.hear(2, {substitute, substitute.last_saved, {2, 11}, true});
   check.waive();
   return check.verdict();
 }
 
 TEST(LastCopysCheck, CountsTheWritesThatFollowedItsFillThoughNoWatermarkDid) {
-  EXPECT_EQ(judge_last_copy(2), CopyCheck::Verdict::kSound);
+  EXPECT_EQ(judge_last_copy(filled_and_sent({2}), substitute_after(2)), CopyCheck::Verdict::kSound);
 }
 
 TEST(LastCopysCheck, CountsNoPulledTailAndNoWriteAfterAGap) {
-  EXPECT_EQ(judge_last_copy(std::nullopt), CopyCheck::Verdict::kOld);
-  EXPECT_EQ(judge_last_copy(3), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_last_copy(filled_and_sent({}), substitute_after(2)), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_last_copy(filled_and_sent({3}), substitute_after(2)), CopyCheck::Verdict::kOld);
+}
+
+// Expected to fail: journal/bugs/accept-loss-empties-a-copy-with-no-watermark.md.
+TEST(LastCopysCheck, KnownBugMissesTheWritesAfterAFirstWatermarkThatLags) {
+  protocol::Extent own = filled_and_sent({2, 3});
+  own.note_watermark({2, 2}, 17);
+  own.note_writes({2, 4}, {2, 4});
+  EXPECT_EQ(judge_last_copy(own, substitute_after(3)), CopyCheck::Verdict::kSound);
+  const CopyCheck::Verdict verdict = judge_last_copy(own, substitute_after(4));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, CopyCheck::Verdict::kSound), "verdict");
+}
+
+// Expected to fail: the same file. The write is saved once the substitute has it too.
+TEST(LastCopysCheck, KnownBugMissesAWriteThatWasSavedAfterTheSubstituteCame) {
+  protocol::Extent own = filled_and_sent({2});
+  own.sure_in = 21;
+  protocol::Extent substitute{.since = 21};
+  substitute.note_sent(2, 21);
+  substitute.note_writes({2, 2}, {2, 2});
+  substitute.note_watermark({2, 2}, 21);
+  const CopyCheck::Verdict verdict = judge_last_copy(own, substitute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, CopyCheck::Verdict::kSound), "verdict");
 }
 
 /// The check of that substitute, when a second came after it, and then the member.
