@@ -9,6 +9,9 @@ About 30 M visits were bound by an earlier one's order alone, 261,000 nodes had 
 
 80 of those runs held, and 7 failed. Five met the known issue of a guarded write in a full pool, one a [new known issue](#found), and in one a slow disk was replaced late. With one fault at a time, the longest miss took 1.3 s. In runs with no handover or takeover, a local access took at most 0.05 s.
 
+The simulators then led to two fixes, to clones (548ce328) and to the check of a restarted disk (a5b4be07). Twelve runs of 40 s with clones, exports and old disks followed on b10a7f3f, and all held.
+The records had found neither bug, and no run has `accept-loss` after a disk's loss, which the second needs. So these runs show only that the fixes broke nothing that is checked here.
+
 ## The promises
 
 | Promise | Checked by | Words |
@@ -303,3 +306,20 @@ Each ran once. *Load* is the machine's load average at the end, on 32 cores. Tim
 | `pause+disk+crash+fast+huge` 74116 | 142 | 2.2 | 41 | 0.34 | 2.6 | Held |
 | `twin+crash+order+clone` 74117 | 142 | 8.4 | 879 | 0.06 | 0.8 | Held |
 | `quake+disk+crash+fast` 74118 | 138 | 2.1 | 71 | 0.03 | 12.2 | Held |
+
+### After two late fixes, on b10a7f3f
+
+| Scenario and seed | Load | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|---|
+| `servers+crash+handover+clone` 75001 | 115 | 1.9 | 521 | 0.04 | 2.5 | Held |
+| `servers+disk+crash+clone+readers` 75002 | 114 | 4.5 | 8 | 0.26 | 6.3 | Held |
+| `swap+disk+crash+clone+keep` 75003 | 112 | 2.2 | 144 | 0.06 | 3.0 | Held |
+| `storm+olddisk+oldetcd+idle+crash` 75004 | 112 | 0.8 | 214 | 3.49 | 0.1 | Held |
+| `huge+servers+crash+clone` 75005 | 112 | 2.0 | 162 | 0.41 | 1.4 | Held. A clone gave up, beside five drains and stops and a kill. |
+| `polite+clone+keep+spill` 75006 | 109 | 1.6 | 69 | 0.10 | 3.2 | Held |
+| `forget+disk+crash+clone` 75007 | 110 | 1.2 | 50 | 3.84 | 1.2 | Held |
+| `storm+olddisk+crash+clone` 75008 | 110 | 1.2 | 80 | 0.12 | 2.9 | Held |
+| `swap+disk+leader+crash+idle` 75009 | 102 | 0.8 | 385 | 0.02 | 0.1 | Held |
+| `sickdisk+crash+clone` 75010 | 97 | 2.0 | 177 | 0.02 | 2.5 | Held |
+| `leader+rack+clone+crash` 75011 | 100 | 2.4 | 702 | 0.04 | 0.2 | Held |
+| `blackout+swap+idle+crash` 75012 | 94 | 0.9 | 350 | 3.24 | 0.1 | Held |
