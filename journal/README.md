@@ -239,4 +239,5 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How the library works | [The runtime](mechanisms/runtime.md), [single calls](mechanisms/calls.md), [their rare cases](mechanisms/rare-cases.md) |
 | How the pool works | [The data protocol](mechanisms/data-protocol.md), [the server](mechanisms/server.md), [the coordinator](mechanisms/coordinator.md), [catching up](mechanisms/catching-up.md), [restarts](mechanisms/restarts.md), [keys and links](mechanisms/security.md) |
 | How it is measured and tested | [Benchmarks](methods/benchmarks.md), [chaos runs](methods/chaos.md), [the pool's simulator](methods/simulator.md), [the program simulator](methods/program-simulator.md), [hazards](methods/hazards.md), [each promise's tests](methods/promises.md), [CI](methods/ci.md) |
+| Figures | [Release 0.7.0](figures/release-0.7.md) |
 | Older figures | [The main job](figures/main-job.md), [single calls](figures/calls.md), [the pool](figures/pool.md), [features](figures/features.md), [sizing](figures/sizing.md) |

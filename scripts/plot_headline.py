@@ -10,7 +10,7 @@ from matplotlib.figure import Figure
 DATA = Path(__file__).parent.parent / "docs/plots/headline.csv"
 BAR_HEIGHT = 0.38
 SERIES = [
-    ("within_budget_m_per_s", "With a p99 of at most 200 µs", "#1f5fa8", -BAR_HEIGHT / 2),
+    ("within_budget_m_per_s", "p99 within 200 µs, in 2 runs of 3", "#1f5fa8", -BAR_HEIGHT / 2),
     ("flat_out_m_per_s", "Flat out", "#a9c7e8", BAR_HEIGHT / 2),
 ]
 

@@ -5,7 +5,7 @@ The manual held these figures until release 0.7. Each section names its release 
 With about a twentieth of its data resident, release 0.6.0 runs the main job flat out at **11 million accesses a second with tasks, and 9 million with pipelines**.
 The goals of 14 million within the latency budget, and of half of RAM's rate, are missed.
 
-Only [the next section](#release-060) and the first table of [single operations](../../docs/performance.md#single-operations) are of 0.6.0. **All other figures here are of 0.5.0 or earlier,** among them the highest rates that hold the budget.
+Only [the next section](#release-060) and [these single operations](release-0.7.md#single-operations-in-060) are of 0.6.0. **All other figures here are of 0.5.0 or earlier,** among them the highest rates that hold the budget.
 Since 0.5.0, [pipelines are about a quarter slower, and tasks as fast](../cost-of-the-fixes-0.6.md#the-release).
 [benchmarks.md](../../docs/internals/benchmarks.md) defines each job. No run on this page had a wrong answer.
 
@@ -138,7 +138,7 @@ At 28 M/s, the only rate tried, `--store ram` had a p99 of 51, 67 and 53 µs. On
 | `main-job --seconds 20 --rate failure@6.4e6`; `failure@7.2e6`, once each | 1; 10 bad seconds. p99 171; 214 µs. Longest flush 1.2; 0.8 s. | At most 2 bad seconds: **missed** at 7.2 M/s |
 | `main-job --seconds 20 --rate pause@7.2e6`, once | 9 bad seconds; p99 256 µs; longest flush 1.2 s | The same: **missed** |
 | `main-job --rate rolling-restart@2e6`, once | No bad second in 61; p99 141 µs | At most 5% |
-| `clone --cores 6`, at 3.5 M/s, once | 7 bad seconds in a [clone](../../docs/performance.md#other-jobs) of 17 s; p99 201 µs | At most 2: **missed** |
+| `clone --cores 6`, at 3.5 M/s, once | 7 bad seconds in a [clone](release-0.7.md#other-jobs-up-to-050) of 17 s; p99 201 µs | At most 2: **missed** |
 | `paused-pool`, at 1 M/s (one run, without AVX-512) | A resident access's p99 during a 10 s pause is 0.93 times the usual | Within 2× |
 
 Repair and loading fill fresh memory, and on these machines its first touch runs at 0.3 GB/s a core.
@@ -248,7 +248,7 @@ The target of 75% is **missed** in each row, as the table in RAM misses it. With
 |---|---|
 | Containers, scans, groups and dataframes | [The speed of each call](calls.md) |
 | A server with 1,000 clients, disks, billions of objects, and fleets | [Measurements of the pool](pool.md) |
-| Clones | [Clones and backups](../../docs/performance.md#other-jobs) |
+| Clones | [Clones and backups](release-0.7.md#other-jobs-up-to-050) |
 | The cost of access control | [Security](../../docs/operating/security.md) |
 
 ## Calls that move little
