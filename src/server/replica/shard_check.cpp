@@ -24,6 +24,8 @@ void ShardCopy::follow_span(const protocol::Shard& shard, protocol::ServerId sel
   if (shard.lost || may_be_uneven(shard)) whole_through_ = {};
   if (is_new && since > extent_.since && extent_.written_in >= extent_.since)
     extent_.earlier_newest = std::max(newest_, extent_.through);
+  // A release may list only its earlier span. Its watermark is then past writes that it has missed.
+  if (!member_ && since < extent_.since) doubted_watermark_ = std::max(doubted_watermark_, saved_);
   extent_.move_start(is_new ? since : std::min(extent_.since, since));
   // An ousted copy lacks what was saved after its span, and a later record may credit it with that.
   extent_.sure_in = member_ ? shard.epoch : std::min(shard.epoch, until);

@@ -1,4 +1,5 @@
 // Servers that come back with their copies, and pull only what they missed.
+#include "protocol/released_copy.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
 namespace farheap::sim {
@@ -138,6 +139,33 @@ TEST_F(CatchUp, ASecondAbsenceInTheMiddleOfItSkipsNothing) {
     ASSERT_FALSE(shard(0).members[0].complete());
   }
   expect_all_back_in_place();
+}
+
+TEST_F(CatchUp, NorDoesOneAfterWhichTheCopyIsReleasedAndRecalled) {
+  load({.servers = 3, .shards = 1});
+  const std::size_t absent = holder(1, 0);
+  const std::size_t stayer = holder(1, 1);
+  const protocol::ServerId id = sim.servers[absent]->id();
+  const auto is_member = [&] { return shard(1).find_member(id) != nullptr; };
+  hold_repairs();
+  sim.servers[absent]->pause();
+  put(1);
+  sim.servers[absent]->resume();
+  ASSERT_TRUE(eventually(is_member));
+  // It hears a watermark past the write that it has missed.
+  put(2);
+  put(3);
+  sim.servers[absent]->pause();
+  heal();
+  put(4);
+  ASSERT_TRUE(
+      eventually([&] { return std::ranges::any_of(shard(1).ousted, protocol::is_released); }));
+  world.run_for(100ms);
+  sim.kill(3 - absent - stayer);
+  world.run_for(100ms);
+  sim.servers[absent]->resume();
+  ASSERT_TRUE(eventually([&] { return is_member() && shard(1).find_member(id)->complete(); }));
+  EXPECT_EQ(stored(absent, 1), stored(stayer, 1));
 }
 
 /// A server misses a drop. Before it has pulled that, it alone takes a change to the container,
