@@ -5,6 +5,8 @@ Seed 1110000746 of `--disks --clones --absences`, on f4c80f74, listed a shard of
 **Cause.** A snapshot is a copy's objects up to its newest version. This copy's server had just restarted, and its newest version was 29. Writes were saved through 7, and it lacked some of 8 to 28.
 The owner sent those again after the thaw. They were no newer than the cut, so they changed the snapshot between the list and the count.
 
+About one seed in 3,500 with `--disks --clones --absences` [does the same](../seeds-after-the-rules.md#the-releases-runs), and one did with no disks.
+
 **It is not a wrong answer.** Each of those writes was made before the freeze and was unsaved then, so a crash at that instant could have kept or lost it.
 That is all that a snapshot promises, and its two copies can differ in the same way. The model accepted the keys that were read. An export, a clone and `heap get` use each key once.
 
