@@ -78,6 +78,82 @@ Runs last 20 s unless stated. The four from `tasks` on shared one load, in that 
 - With `--disk`, the goal of at most two bad seconds and no query over 20 ms is met, but two flushes took over 1 s.
 - `main-job --flash` with files of the default size did not start, in six tries of six: a server ended with status 3, and its log was empty. The files probably did not fit, at about 95 GB on a disk with 80 GB free. The later runs give `--flash-per-byte 2.9`.
 
+## Flash, and everyday traffic
+
+A third machine ran this section and all that follow it, up to the other stores. Answers were checked as they came, but only the first run on flash checked every key at the end. All eight servers' flash files shared one virtual disk.
+
+| `main-job` | Waited, s | p50, µs | p99, µs | Bad seconds | Longest query, ms | Longest flush, ms | Held |
+|---|---|---|---|---|---|---|---|
+| `--flash --flash-per-byte 2.9 --rate 2e6`, 60 s | 4.6, 0.06, 0.04 | 61, 46, 46 | 167, 122, 120 | 5, 0, 0 | 6.2, 1.2, 4.1 | 229, 225, 218 | 2 of 3 |
+| The same at `4e6`, 20 s | 0.33 | 63 | 163 | 2 | 3.4 | 349 | 0 of 1 |
+| Then `failure@2e6`, 20 s | The same round | 85 | 96,873 | 15, all that followed the death | 145 | 348 | 0 of 1 |
+| `churn --rate 2e6`, a scenario of its own | 0.09, 0.16, 0.11 | 69, 82, 73 | 170, 238, 193 | 1, 11, 3 | 6.2, 11, 12 | 242, 456, 305 | 1 of 3 |
+| `--rate write-bursts@2e6` | The same rounds | 38, 41, 37 | 110, 124, 103 | 0, 0, 0 | 0.7, 4.1, 0.5 | 578, 610, 622 | 3 of 3 |
+| `--rate mixed-sizes@2e6` | The same | 39, 43, 40 | 120, 131, 119 | 0, 0, 0 | 5.3, 8.2, 6.6 | 392, 392, 389 | 3 of 3 |
+| `--rate 2e6 --value 2KiB` | The same | 45, 49, 45 | 132, 154, 111 | 0, 0, 0 | 3.0, 6.2, 4.1 | 602, 619, 587 | 3 of 3 |
+| `--rate dependent@2e6` | 0.11 | 100 | 269 | 20 | 5.1 | 190 | 0 of 1 |
+| Then `no-flush@2e6` | The same round | 37 | 108 | 0 | 0.5 | | 1 of 1 |
+| Then `far@2e6` | The same | 77 | 154 | 0 | 0.5 | 694 | 1 of 1 |
+
+Runs last 20 s unless stated. With flash at 2 M/s the pool used 1.499, 1.498 and 1.497 B of RAM for each byte of value. `churn` first ran flat out, at 4.61, 4.60 and 4.45 M/s.
+
+## One hot server
+
+These and the calls below had all 32 vCPUs, and shared three rounds that waited 0.42, 0.99 and 6.3 s.
+
+| | p50, µs | p99, µs | The echo's p99, µs | Ratio | Goal |
+|---|---|---|---|---|---|
+| `hot-server --clients 1000 --rate 7e5 --seconds 20` | 35, 39, 50 | 161, 166, 255 | | | 150 µs: missed |
+| `hot-server-thin`, at 55,000 for each worker | 12, 12, 11 | 50, 53, 49 | 32, 31, 31 | 1.57, 1.69, 1.58 | 1.5 times: missed |
+| At 80,000 | 14, 15, 13 | 67, 66, 63 | 41, 44, 38 | 1.62, 1.52, 1.64 | 500 µs: met |
+
+## Calls
+
+`features --groups pointers,maps --sizes 256 --threads 1`, in nanoseconds. A map's resident reads and updates look slower than [in 0.6.0](#single-operations-in-060), but the two did not run on one machine.
+
+| Operation | In the CPU's cache | Resident | Remote |
+|---|---|---|---|
+| `Ptr` read | 25, 26, 28 | 307, 273, 202 | 16,239; 12,776; 12,467 |
+| `make` | | 576, 466, 540 | |
+| `free` | | 421, 333, 343 | |
+| `HashMap<uint64>` `put` of a new key | | 336, 330, 314 | |
+| `find` | 25, 43, 25 | 359, 390, 325 | 18,126; 15,520; 11,355 |
+| `get` | | 478, 376, 370 | |
+| `update` | | 487, 424, 397 | |
+| `find_many`, for each key | | | 862, 710, 690 |
+| An entry of a loop | | 251, 242, 240 | 361, 356, 285 |
+
+`containers --elements 8388608 --threads 1`, in nanoseconds:
+
+| Container | Operation | `std` | Resident | Remote |
+|---|---|---|---|---|
+| `Vector<uint64_t>` | push_back | 11, 12, 14 | 7.0, 7.7, 6.5 | 10, 7.7, 7.0 |
+| | read at random | 20, 20, 20 | 227, 226, 238 | 355, 328, 331 |
+| | scan() | 0.45, 0.43, 0.47 | 1.1, 1.4, 1.2 | 4.8, 4.0, 4.1 |
+| | sort() | 72, 72, 72 | 112, 107, 115 | 110, 113, 110 |
+| `Vector<string>` | push_back | 90, 81, 82 | 366, 356, 296 | 416, 444, 360 |
+| | read at random | 19, 5.4, 15 | 370, 278, 362 | 23,035; 22,697; 22,589 |
+| `Queue<uint64_t>` | push_back | 9.6, 6.7, 6.9 | 10, 11, 6.7 | 8.3, 7.9, 11 |
+| | pop_front | 1.7, 1.1, 1.5 | 9.8, 10, 12 | 26, 15, 17 |
+| `List<uint64_t>` | push_back | 18, 76, 43 | 965; 915; 1,192 | 804, 975, 856 |
+| | iterate | 2.5, 2.5, 3.5 | 240, 175, 190 | 1,082; 1,367; 1,445 |
+| `Cache<uint64_t,string>` | put new | 202, 198, 172 | 913; 1,421; 1,397 | 1,410; 1,415; 875 |
+| | get | 140, 131, 156 | 362, 385, 227 | 15,151; 15,081; 15,330 |
+
+## Other jobs
+
+There was time for one run of each. All but `reader-rate` had all 32 vCPUs.
+
+| Command | Waited, s | Result |
+|---|---|---|
+| `failover --held-gb 30` | 0.33 | The server held 38 GB. Two copies again in 18.6 s, and saves in 148 ms. The longest read took 0.9 ms, and the longest query 4.1. The p99 was 165 µs, with one bad second of 21. |
+| `reader-rate --length 3s` | 0.11 | A reader made 23.88, 24.48 and 23.99 M/s, in turn with an owner's 24.43, 24.86 and 24.41. That is 98%, where the goal is 100. |
+| `dataframe` | 0.04 | 240.7 million rows. The median pass took 1.14 s and the worst 1.23, against 0.97 in RAM. |
+| `scan --vector 1GiB --cap 128MiB` | The same round | 2.61 GB/s by spans, 2.46 by `scan()`, and 2.11 by forward iterators |
+| `transfers --threads 4` | The same | 1.87 million groups a second, against 4.81 million plain transfers |
+
+`redeploy`, `clone`, `fleet` and `big-heap` were not run. Nor was 0.6.0, for anything but the first section.
+
 ## RAM, memcached and the first working version
 
 These ran on the same day, at the earlier commit f4c80f74, with `--skip-check`, on a calm host that kept the machine waiting for 0.1 s. The two stores ran at full size, for 8 s a rate, where one bad second fails a run.
