@@ -323,3 +323,16 @@ Each ran once. *Load* is the machine's load average at the end, on 32 cores. Tim
 | `sickdisk+crash+clone` 75010 | 97 | 2.0 | 177 | 0.02 | 2.5 | Held |
 | `leader+rack+clone+crash` 75011 | 100 | 2.4 | 702 | 0.04 | 0.2 | Held |
 | `blackout+swap+idle+crash` 75012 | 94 | 0.9 | 350 | 3.24 | 0.1 | Held |
+
+### After the fix to catching up, on 00a6e843
+
+Six runs of 45 s, at a load of 31 to 37. They were not aimed at that bug, so they show only that its fix broke nothing here.
+
+| Scenario and seed | M calls | Flushes | Miss | Flush | Verdict |
+|---|---|---|---|---|---|
+| `pause+crash+order` 76001 | 11.1 | 3,206 | 0.05 | 0.8 | Held |
+| `twin+crash+readers` 76002 | 3.9 | 2,545 | 6.88 | 0.8 | Held |
+| `quake+crash+links` 76003 | 3.1 | 1,272 | 0.02 | 4.6 | Held |
+| `servers+crash+handover+clone` 76004 | 4.0 | 1,280 | 0.04 | 0.8 | Held |
+| `pause+disk+crash` 76005 | 1.5 | 55 | 0.09 | 1.7 | Held |
+| `mayhem+crash` 76006 | 2.4 | 710 | 0.05 | 0.8 | Held |

@@ -65,13 +65,14 @@ These ran on the day of the release, built with GCC 12. They found two losses, b
 | | 13 others, below | 13,000 | 1300013000 | 395,447 | 21,267,112 | 9,503 | 1 |
 | b10a7f3f | `--disks --absences` | 6,400 | 1400000000 | 194,519 | 9,780,007 | 0 | 0 |
 | | `--disks --clones --absences` | 6,400 | 1410000000 | 193,130 | 9,929,139 | 52,921 | 3 |
-| 00a6e843, with both fixes | `--disks --absences` | 17,000 | 1500000000 | 513,486 | 26,650,433 | 0 | 0 |
-| | `--disks --clones --absences` | 16,600 | 1510000000 | 505,214 | 26,176,721 | 136,709 | 5 |
+| 00a6e843, with both fixes | `--disks --absences` | 20,000 | 1500000000 | 605,969 | 31,072,983 | 0 | 1 |
+| | `--disks --clones --absences` | 20,000 | 1510000000 | 607,391 | 31,525,440 | 164,826 | 8 |
+| | `--full-pool --clones --absences` | 20,000 | 1520000000 | 599,704 | 40,227,281 | 150,567 | 7 |
 
 The others had 1,000 seeds each: no option, `--absences`, `--racks`, `--forgets`, `--forgets --accepts-losses --disks`, `--losses`, `--disks --slow-disks`, `--flash`, `--flash --disks --absences`,
 `--publishes --absences`, `--publishes --disks`, `--translates --absences --disks` and `--clones --racks`.
 
-Five more seeds failed in batches that had not ended, and have a star. The worst bug was in one of those, and was nearly missed.
+Three more seeds failed in batches that never ended, and have a star. The worst bug was in one of those, and was nearly missed.
 
 | Seeds | Violation | Cause |
 |---|---|---|
@@ -84,7 +85,11 @@ Five more seeds failed in batches that had not ended, and have a star. The worst
 | 1120005964, 1220000580 | The pool passed its limit by 3.2 and 5.2%. | Open. [A new server sold before its first allowance.](bugs/new-server-sells-before-its-first-allowance.md) |
 | 1120000872, 1120001551, 1220004724, 1220009497, 1220011528, 1220014444\* | The pool passed its limit by 0.8 to 1.3%. | Open. [Claims](bugs/claimed-credit-passes-the-limit.md#still-open), by their sums: 65 to 330 KB were claimed, and 4 to 107 KB sold. |
 | 1120003487 | It did by 1.0%. | Not settled. Only 17 KB were claimed. Just after 32 moves had turned into repairs, one round's allowances had 145 KB to sell, and the next round's were 53 KB short. |
-| 1110000746, 1110003943, 1210006822, 1210006873, 1210014901\*, 1220001066, 1410000124, 1410002229, 1510000006, 1510003111, 1510003494, 1510008013, 1510009015, 1510017108\*, 1510017121\* | A snapshot's count differed from its list. | No wrong answer. [An unsaved write was sent again.](bugs/snapshot-takes-a-write-that-is-sent-again.md) A build that prints such writes showed them in each seed, and the model accepted the keys that were read. |
+| 1110000746, 1110003943, 1210006822, 1210006873, 1210014901\*, 1220001066, 1410000124, 1410002229, 1510000006, 1510003111, 1510003494, 1510008013, 1510009015, 1510017108, 1510017121 | A snapshot's count differed from its list. | No wrong answer. [An unsaved write was sent again.](bugs/snapshot-takes-a-write-that-is-sent-again.md) A build that prints such writes showed them in each seed, and the model accepted the keys that were read. |
 | 1220002993 | No new owner attached. | The checker's. Its operator looks once for a leader that is stuck, and did so 4 ms before one was elected. When it looked 5 s later, it ran `pool recover --force`, and the audit passed. The checker was not changed. |
+| 1500019303 | A scan gave five keys twice. | Open, and [not traced](bugs/scan-gives-keys-twice.md). |
+| 1520003690 | `DataLost`, though a copy survives | Open, and [not traced](bugs/data-lost-beside-a-surviving-copy.md). |
+| 1510017531, 1520004244 | A snapshot's count differed from its list. | Not traced. They look like the others. |
+| 1520003398, 1520004371, 1520004413, 1520014348, 1520014450 | The pool passed its limit by 0.9 to 3.9%. | Not traced. They look like the two open bugs above. |
 
 The pool passed its limit in 4 of 6,000 seeds before that day's change to the ration, and in 4 of 12,000 after it.
