@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(farheap VERSION 0.7.0 LANGUAGES C CXX
+project(farheap VERSION 0.8.0 LANGUAGES C CXX
         DESCRIPTION "Far memory for C++: a heap many times the size of RAM")
 
 option(FARHEAP_BUILD_APPS "Build the servers and tools" ${PROJECT_IS_TOP_LEVEL})
