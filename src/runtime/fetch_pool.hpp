@@ -15,6 +15,7 @@
 #include "base/mapping.hpp"
 #include "base/spin_lock.hpp"
 #include "client/reader/read.hpp"
+#include "runtime/interface/freshness.hpp"
 #include "runtime/memory/arena.hpp"
 #include "runtime/memory/index.hpp"
 #include "runtime/memory/log.hpp"
@@ -34,6 +35,10 @@ enum class FetchKind : std::uint8_t { kDemand, kPrefetch, kRuledOut };
 struct alignas(kCacheLineBytes) Fetch : client::Read {
   bool is_for_anyone() const { return hold.load() == Hold::kShared; }
   bool is_being_read() const { return hold.load() == Hold::kBeingRead; }
+  Provenance provenance(bool has_its_slot) const {
+    return {started, has_its_slot ? Provenance::Slot::kHeld : Provenance::Slot::kTaken,
+            kind == FetchKind::kRuledOut};
+  }
   /// The only way out of `kOwn`, for its owner and for others.
   bool try_change_own_to(Hold next) {
     Hold own = Hold::kOwn;

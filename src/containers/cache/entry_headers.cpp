@@ -10,6 +10,7 @@
 #include "base/pause_point.hpp"
 #include "client/heap_session.hpp"
 #include "runtime/interface/caller.hpp"
+#include "runtime/interface/freshness.hpp"
 #include "runtime/interface/open_heap.hpp"
 
 namespace farheap::containers {
@@ -106,7 +107,11 @@ bool EntryHeaders::should_ask() {
 }
 
 bool EntryHeaders::is_current(const Question& question) const {
-  return !departures_->may_have_left(question.hash, question.asked_at);
+  return runtime::is_fresh({.asked = question.asked_at,
+                            .slot = runtime::Provenance::Slot::kEmpty,
+                            .departures = departures_.get(),
+                            .hash = question.hash},
+                           space_.drop_gate());
 }
 
 std::shared_ptr<EntryHeaders::Question> EntryHeaders::ask(std::string_view key) {

@@ -98,11 +98,12 @@ void Fetcher::prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, cons
   fetch.kind = is_ahead ? FetchKind::kPrefetch : FetchKind::kDemand;
 }
 
+// While a drop is unsaved, the pool has only objects that are gone.
 bool Fetcher::is_ruled_out(Fetch& fetch) {
-  if (!store_.evicted.rules_out(store_.record_of(fetch.space->index()), fetch.hash) ||
-      heap_.outbox().has_failed()) {
-    return false;
-  }
+  const CoreSpace& space = *fetch.space;
+  const bool is_absent = store_.evicted.rules_out(store_.record_of(space.index()), fetch.hash) ||
+                         space.drop_gate().unsaved_drops() != 0;
+  if (!is_absent || heap_.outbox().has_failed()) return false;
   fetch.kind = FetchKind::kRuledOut;
   return true;
 }

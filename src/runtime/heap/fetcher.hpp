@@ -1,8 +1,9 @@
 // One heap's fetches: it starts them, and makes their answers resident. `Misses` waits for them.
 //
-// An answer is installed only if its fetch still stands in the index. A write removes it from
-// there, so a slow reply can never displace a newer value, however long after that it comes. A
-// waiter does the same to a fetch that a stopped thread is holding up, and starts its own.
+// An answer is installed only if `is_fresh` says so, which takes a fetch that still stands in the
+// index. A write removes it from there, so a slow reply can never displace a newer value, however
+// long after that it comes. A waiter does the same to a fetch that a stopped thread is holding up,
+// and starts its own. A fetch that is ruled out is never sent, since the pool may lack a drop.
 #pragma once
 
 #include <atomic>
@@ -135,7 +136,7 @@ class Fetcher final : private client::ReadSink {
 
   static void prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, const Way& way,
                       Instant now);
-  /// For a fetch that has its slot: whether the pool surely has no such object.
+  /// For a fetch that has its slot: whether there is surely no such object.
   bool is_ruled_out(Fetch& fetch);
   void claim_slot(CoreSpace& space, Start& start, Instant now);
   bool is_held_up(const Fetch& fetch, Instant now);
@@ -145,7 +146,7 @@ class Fetcher final : private client::ReadSink {
   void choose_queue(Fetch& fetch, std::size_t value_bytes);
   void make_resident(std::span<const client::Answer> answers, Instant now);
   void deliver(std::span<const Arrival> arrivals, Instant now);
-  /// False if its fetch no longer stands there.
+  /// False if the answer is no longer fresh.
   bool try_put_in_index(const Arrival& arrival, Counters& counters);
   /// Whoever waits for it starts another.
   void withdraw(Fetch& fetch);

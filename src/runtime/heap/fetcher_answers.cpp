@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "base/check.hpp"
 #include "base/pause_point.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
@@ -116,12 +117,13 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
   Index::Locked home(store_.index, fetch.hash);
   Index::Slot* slot = home.find_content(engine_.fetches().content_of(fetch));
   const CoreSpace& space = *fetch.space;
-  if (slot == nullptr || !space.admits(entry) ||
-      !space.drop_gate().admits_fetch_from(fetch.started)) [[unlikely]] {
+  if (!space.admits(entry) || !is_fresh(fetch.provenance(slot != nullptr), space.drop_gate()))
+      [[unlikely]] {
     if (slot != nullptr) home.erase(*slot);
     Store::discard(entry);
     return false;
   }
+  FARHEAP_CHECK(slot != nullptr && !(arrival.exists && fetch.kind == FetchKind::kRuledOut));
   const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
   if (arrival.exists) space.count_resident(counters, entry);
   if (fetch.queue == Queue::kMain) home.ghosts().forget(fetch.hash);

@@ -170,8 +170,8 @@ bool OwnFetches::try_share(client::Read& read) {
 bool OwnFetches::try_begin_reading() {
   pause_point("reading.beginning");
   Fetch& fetch = *fetches_[at_hand_.back().place];
-  return fetch.try_change_own_to(Hold::kBeingRead) && space_.is_open() &&
-         space_.drop_gate().admits_fetch_from(fetch.started);
+  const bool has_its_slot = fetch.try_change_own_to(Hold::kBeingRead);
+  return space_.is_open() && is_fresh(fetch.provenance(has_its_slot), space_.drop_gate());
 }
 
 void OwnFetches::end_reading() {

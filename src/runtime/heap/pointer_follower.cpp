@@ -88,10 +88,13 @@ bool PointerFollower::try_index(CoreSpace& objects, const Guess& guess, protocol
   Entry& entry = *guess.entry;
   const Instant asked = guess.from->started;
   Index::Locked home(index, guess.hash);
-  const bool is_latest = home.find([](std::uint64_t) { return true; }) == nullptr &&
-                         !departures_->may_have_left(guess.hash, asked) &&
-                         reader_.has_named_since(server, guess.hash, asked) &&
-                         objects.admits(entry) && objects.drop_gate().admits_fetch_from(asked);
+  const bool is_empty = home.find([](std::uint64_t) { return true; }) == nullptr;
+  const Provenance answer{.asked = asked,
+                          .slot = is_empty ? Provenance::Slot::kEmpty : Provenance::Slot::kTaken,
+                          .departures = departures_.get(),
+                          .hash = guess.hash};
+  const bool is_latest = objects.admits(entry) && is_fresh(answer, objects.drop_gate()) &&
+                         reader_.has_named_since(server, guess.hash, asked);
   if (!is_latest || !home.insert(index.content_of(entry, guess.hash))) return false;
   objects.count_resident(objects.counters(Scheduler::pins()), entry);
   if (guess.skips_probation) home.ghosts().forget(guess.hash);

@@ -4,12 +4,10 @@
 // becomes resident only if a plain read, begun with the read that led to it, would have given these
 // bytes and they are still the latest. `try_index` checks all of that, with the slot locked:
 //
-//  1. The slot is empty. A resident object, an erasure or a fetch always wins.
-//  2. The object has not left local memory since that read began. Only a resident object changes or
-//     is freed, and it is saved before it leaves.
-//  3. The routes have named the server for the object's own shard all that time. A server that has
+//  1. `is_fresh` holds. A resident object, an erasure or a fetch always wins.
+//  2. The routes have named the server for the object's own shard all that time. A server that has
 //     been dropped from a shard may not know it yet.
-//  4. The container has not been dropped or closed since.
+//  3. The container has not been closed.
 //
 // Any other is thrown away, and the program's own miss reads it. Thread-safe.
 #pragma once

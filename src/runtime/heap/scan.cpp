@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/interface/freshness.hpp"
 #include "runtime/interface/traces.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -84,8 +85,7 @@ Pending<KeptPage> Scan::send(Asked& asked, PageKeeper::Purpose purpose) {
   request.keys_only |= purpose == PageKeeper::Purpose::kProbe;
   if (!request.keys_only) {
     if (!departures_) departures_ = space_.departures();
-    asked.age = {space_.saved_version(), space_.drop_gate().stamp(), Clock::now()};
-    if (space_.drop_gate().unsaved_drops() != 0) asked.age.drop_stamp.reset();
+    asked.age = {space_.saved_version(), Clock::now()};
   }
   CoreHeap& heap = space_.heap();
   const PageKeeper keeper{&heap.budget().for_pages(), purpose, sizes_.most_small_bytes(),
@@ -192,9 +192,14 @@ bool Scan::confirm(std::string_view value) {
 }
 
 bool Scan::is_current(std::string_view remote_key) const {
-  if (page_age_.version == space_.version()) return true;
-  return page_age_.drop_stamp && space_.drop_gate().is_undropped_since(*page_age_.drop_stamp) &&
-         !departures_->may_have_left(space_.hash(remote_key), page_age_.moment);
+  if (!page_age_) return false;
+  Provenance page{page_age_->moment, Provenance::Slot::kUnused};
+  if (page_age_->version != space_.version()) {
+    page.slot = Provenance::Slot::kEmpty;
+    page.departures = departures_.get();
+    page.hash = space_.hash(remote_key);
+  }
+  return is_fresh(page, space_.drop_gate());
 }
 
 std::uint64_t Scan::misses() const { return space_.counters(Scheduler::pins()).misses; }

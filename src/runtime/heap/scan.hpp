@@ -41,15 +41,14 @@ class Scan {
   struct Age {
     /// The whole page is up to date for as long as the space stays at this version.
     std::optional<std::uint64_t> version;
-    /// Empty if the pool had yet to hear of a drop.
-    std::optional<std::uint64_t> drop_stamp;
     Instant moment;
   };
   struct Asked {
     client::ScanRequest request;
     /// Empty if the request waits for its turn.
     std::optional<Pending<KeptPage>> page;
-    Age age;
+    /// Empty if it leaves the values out.
+    std::optional<Age> age;
   };
 
   bool next_resident();
@@ -87,7 +86,7 @@ class Scan {
   std::size_t position_ = 0;
   std::size_t prefetched_ = 0;
   /// Empty if the page's values cannot be used.
-  Age page_age_;
+  std::optional<Age> page_age_;
   std::string_view key_;
   std::string_view value_;
   std::string newer_value_;

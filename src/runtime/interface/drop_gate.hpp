@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/check.hpp"
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "farheap/function_ref.hpp"
@@ -23,10 +24,16 @@ class DropGate {
     ++stamp_;
     open_since_ = Clock::now();
   }
-  void on_drop_saved() { --unsaved_drops_; }
+  void on_drop_saved() {
+    last_saved_at_ = Clock::now();
+    FARHEAP_CHECK(unsaved_drops_-- > 0);
+  }
 
-  /// Whether a fetch that began then cannot have seen an object that has been dropped.
-  bool admits_fetch_from(Instant started) const { return started >= open_since_.load(); }
+  /// These two are for `is_fresh`.
+  bool were_all_made_before(Instant moment) const { return open_since_.load() < moment; }
+  bool were_all_saved_before(Instant moment) const {
+    return unsaved_drops_ == 0 && last_saved_at_.load() < moment;
+  }
   std::uint64_t stamp() const { return stamp_; }
   /// Whether no drop has taken effect since `stamp()` gave this.
   bool is_undropped_since(std::uint64_t stamp) const { return stamp % 2 == 0 && stamp_ == stamp; }
@@ -39,6 +46,7 @@ class DropGate {
 
  private:
   std::atomic<Instant> open_since_{Instant::min()};
+  std::atomic<Instant> last_saved_at_{Instant::min()};
   std::atomic<int> unsaved_drops_{0};
   std::atomic<std::uint64_t> stamp_{0};
 };
