@@ -70,23 +70,25 @@ TEST(Freshness, AnEntryThatHasHadTheSlotSinceOutdatesAnAnswer) {
   EXPECT_FALSE(is_fresh(Provenance::Slot::kTaken, 2));
 }
 
-/// While it lasts, no answer finds room.
+/// Keeps all the room that it is given.
 class RoomHog {
  public:
-  explicit RoomHog(runtime::CoreSpace& space) {
-    using runtime::Queue;
-    for (const std::size_t bytes : {1000U, 0U}) {
-      for (const Queue queue : {Queue::kProbation, Queue::kMain, Queue::kOnce}) {
-        const runtime::Allocation wanted{queue, runtime::Urgency::kReadMiss, space.index(), "hog",
-                                         bytes};
-        while (auto* entry = space.heap().engine().try_allocate(wanted)) held_.push_back(entry);
-      }
-    }
-  }
+  RoomHog() = default;
   RoomHog(const RoomHog&) = delete;
   RoomHog& operator=(const RoomHog&) = delete;
   ~RoomHog() {
     for (runtime::Entry* entry : held_) runtime::Store::discard(*entry);
+  }
+
+  void take_all(runtime::CoreSpace& space) {
+    using runtime::Queue;
+    for (const std::size_t bytes : {1000U, 0U}) {
+      for (const Queue queue : {Queue::kProbation, Queue::kMain}) {
+        const runtime::Allocation wanted{queue, runtime::Urgency::kReadMiss, space.index(),
+                                         "eight by", bytes};
+        while (auto* entry = space.heap().engine().try_allocate(wanted)) held_.push_back(entry);
+      }
+    }
   }
 
  private:
@@ -97,7 +99,7 @@ using UnsavedClearTest = SmallHeapTest;
 
 TEST_F(UnsavedClearTest, AMissThatFindsNoRoomBringsNoClearedEntryBack) {
   using Map = HashMap<std::uint64_t, std::uint64_t>;
-  std::vector<std::uint64_t> keys(64);
+  std::vector<std::uint64_t> keys(256);
   std::iota(keys.begin(), keys.end(), 0);
   for (const char* name : {"first", "second"}) {
     Map map = heap().root<Map>(name);
@@ -112,8 +114,11 @@ TEST_F(UnsavedClearTest, AMissThatFindsNoRoomBringsNoClearedEntryBack) {
   first.clear();
   second.clear();  // Its drop is not sent until the first one is saved.
   {
-    const RoomHog hog(runtime::core_of(second.space()));
-    second.prefetch(keys);
+    RoomHog hog;
+    for (const std::uint64_t key : keys) {
+      hog.take_all(runtime::core_of(second.space()));
+      second.prefetch(std::array{key});
+    }
     // Longer than an answer is kept for want of room.
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
