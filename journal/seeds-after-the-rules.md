@@ -87,8 +87,8 @@ Three more seeds failed in batches that never ended, and have a star. The worst 
 | 1120003487 | It did by 1.0%. | Not settled. Only 17 KB were claimed. Just after 32 moves had turned into repairs, one round's allowances had 145 KB to sell, and the next round's were 53 KB short. |
 | 1110000746, 1110003943, 1210006822, 1210006873, 1210014901\*, 1220001066, 1410000124, 1410002229, 1510000006, 1510003111, 1510003494, 1510008013, 1510009015, 1510017108, 1510017121 | A snapshot's count differed from its list. | No wrong answer. [An unsaved write was sent again.](bugs/snapshot-takes-a-write-that-is-sent-again.md) A build that prints such writes showed them in each seed, and the model accepted the keys that were read. |
 | 1220002993 | No new owner attached. | The checker's. Its operator looks once for a leader that is stuck, and did so 4 ms before one was elected. When it looked 5 s later, it ran `pool recover --force`, and the audit passed. The checker was not changed. |
-| 1500019303 | A scan gave five keys twice. | Open, and [not traced](bugs/scan-gives-keys-twice.md). |
-| 1520003690 | `DataLost`, though a copy survives | Open, and [not traced](bugs/data-lost-beside-a-surviving-copy.md). |
+| 1500019303 | A scan gave five keys twice. | [Traced and fixed](bugs/scan-gives-keys-twice.md) in 0.8. |
+| 1520003690 | `DataLost`, though a copy survives | [Traced and fixed](bugs/data-lost-beside-a-surviving-copy.md) in 0.8. |
 | 1510017531, 1520004244 | A snapshot's count differed from its list. | Not traced. They look like the others. |
 | 1520003398, 1520004371, 1520004413, 1520014348, 1520014450 | The pool passed its limit by 0.9 to 3.9%. | Not traced. They look like the two open bugs above. |
 

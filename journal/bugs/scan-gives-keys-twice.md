@@ -5,6 +5,10 @@
 **How it shows.** The owner scans one shard page by page. Six servers meanwhile lose power, fall silent or are asked to stop, the shard changes servers, and key 7 is corrupted on one.
 At 6.473 s a page brings five keys that the scan has already had: 15, 35, 55, 11 and 63. The run has no other violation. A debugger shows that it is a `Scan`'s reply, and not an agent's.
 
-**Not traced, and open.** It was found after the code was frozen, and has no test but the seed. Until it is shown to be the checker's mistake, it counts as a wrong answer: a loop over a map reads these pages.
+**Cause,** traced in the seed by an independent, model-run test. A filling member [took one pull's page for another's](disk-that-fails-in-a-stop-makes-servers-drop-flushed-writes.md), and so ended the scan's page at an earlier cursor. The corrupt key played no part. Our first guess, that a stray moves the cursor back, was wrong.
 
-**Where to look.** A page's `next_hash` may lie before objects that it gave. `Walk::end_before` moves the cursor back to a stray, and a page that is read through a filling member ends at another server's cursor.
+**Fix.** [Pages are matched by ID](../paired-replies.md). A program also refuses a page whose keys lie outside its cursors, and asks the other copy.
+
+**Test.** `PairedReplies.APageThatEndsBeforeItsStartIsNotTaken`, `AScansPageWithKeysBeyondItsCursorIsAskedOfTheOtherCopy` and `AnAgentsPageThatDoesNotAdvanceIsAskedOfTheOtherCopy`. The seed passes, though the fix also changes its course.
+
+**Cost.** A scan of keys alone now hashes each key.

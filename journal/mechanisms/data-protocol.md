@@ -214,7 +214,7 @@ Any request may be repeated. Any may get a `Refusal` instead:
 
 | Status | Cause | The owner then |
 |---|---|---|
-| Behind | The server lacks the owner's record, and is fetching it. | retries, and reports the server after 250 ms |
+| Behind | The server lacks the owner's record, and is fetching it. Or it [would skip a write](../paired-replies.md) that the owner does not call saved. | retries, and reports the server after 250 ms |
 | Stale | The server has a newer shard epoch. | takes the record that the server [hands over](../../docs/internals/protocol.md#saving) or fetches it, and resends |
 | Not served | The server has no complete copy, and cannot pull what it lacks. | asks the other copy |
 | Wrong server | The address now belongs to another server. | reports the old one |

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "client/write_frame.hpp"
 #include "protocol/disk_id.hpp"
 #include "protocol/seen_note.hpp"
@@ -163,6 +164,8 @@ bool Replicator::send_frame(ServerId server, Target& target, bool with_bare_wate
       sent.push_back({shard, copy->attempt, copy->sent, saved.number});
     }
     const auto first_number = run == nullptr ? stream.next_number() : run->first_number;
+    // So a member that says OK has stored the run: it may skip only what the watermark covers.
+    FARHEAP_CHECK(first_number > saved.number);
     plan.push_back(
         {{shard, stream.epoch(), saved, first_number}, run != nullptr ? run->records : nullptr});
     copy->told_saved = saved;

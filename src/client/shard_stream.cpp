@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/check.hpp"
 #include "protocol/safety_rules.hpp"
 
 namespace farheap::client {
@@ -81,6 +82,7 @@ void ShardStream::rewind(Copy& copy) {
 
 void ShardStream::note_answer(Copy& copy, protocol::DataStatus status, std::uint64_t position,
                               std::uint64_t number) {
+  FARHEAP_CHECK(position <= copy.sent && number < next_number_);
   copy.seen = std::max(copy.seen, number);
   if (status == protocol::DataStatus::kHeld && copy.holds_through == 0)
     copy.holds_through = next_number_ - 1;
@@ -102,6 +104,7 @@ void ShardStream::take_saved(std::vector<Run>& saved) {
   for (const Copy& copy : copies_) acknowledged.push_back(copy.acknowledged);
   for (const auto prefix = protocol::saved_prefix(acknowledged); saved_runs_ < prefix;
        ++saved_runs_) {
+    FARHEAP_CHECK(spent_ < runs_.size() && runs_[spent_].first_number == saved_number_ + 1);
     saved_number_ += runs_[spent_].records->record_count;
     saved.push_back(std::move(runs_[spent_++]));
   }

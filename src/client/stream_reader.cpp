@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/soundness.hpp"
-
+#include "client/page_span.hpp"
 #include "client/page_storage.hpp"
+#include "client/soundness.hpp"
 
 namespace farheap::client {
 namespace {
@@ -13,13 +13,13 @@ namespace {
 using protocol::ContainerId;
 using protocol::ServerId;
 
-/// Adapts a handler of one kind of answer to `ShardRequest::on_answer`.
+/// Adapts a handler of one kind of answer to `ShardRequest::on_answer`. The handler returns false
+/// if the answer does not fit its request.
 template <class Answer, class Handler>
 auto expecting(Handler handler) {
   return [handler = std::move(handler)](ServerId server, const protocol::DataReply::Body& body) {
     const auto* answer = answer_in<Answer>(&body);
-    if (answer != nullptr) handler(server, *answer);
-    return answer != nullptr;
+    return answer != nullptr && handler(server, *answer);
   };
 }
 
@@ -31,6 +31,13 @@ Done failing(Reply<Result> reply) {
 bool is_unsaved(const ShardStream& stream, protocol::Epoch owner_epoch, protocol::Version version) {
   return version.owner_epoch == owner_epoch && version.number > stream.saved_number() &&
          version.number < stream.next_number();
+}
+
+/// With keys, the cursor counts those that are done.
+bool makes_progress(const AgentRequest& request, const protocol::AgentResult& result) {
+  if (!result.next_hash) return true;
+  return request.keys.empty() ? *result.next_hash > request.from_hash
+                              : *result.next_hash > 0 && *result.next_hash < request.keys.size();
 }
 
 ScanPage copy_page(const protocol::ScanResult& result) {
@@ -127,17 +134,19 @@ void StreamReader::scan(const ScanRequest& request, Instant deadline,
                         const Reply<ScanPage>& reply) {
   auto on_result = [=, this](ServerId server, const protocol::ScanResult& result) {
     const auto seed = protocol::container_seed(context_.record.heap, request.container);
-    const auto corrupt = std::ranges::find_if(result.items, [&](const protocol::ScanItem& item) {
-      return !request.keys_only &&
-             item.checksum !=
-                 protocol::object_checksum(protocol::key_hash(seed, item.key), item.value);
-    });
-    if (corrupt == result.items.end()) {
-      reply(nullptr, copy_page(result));
-    } else {
-      mend_and_retry(server, request.container, corrupt->key, deadline, reply,
+    const PageSpan span{request.shard, context_.shard_count(), request.from_hash, result.next_hash};
+    if (!span.advances()) return false;
+    for (const protocol::ScanItem& item : result.items) {
+      const std::uint64_t hash = protocol::key_hash(seed, item.key);
+      if (!span.contains(hash)) return false;
+      if (request.keys_only || item.checksum == protocol::object_checksum(hash, item.value))
+        continue;
+      mend_and_retry(server, request.container, item.key, deadline, reply,
                      [=, this] { scan(request, deadline, reply); });
+      return true;
     }
+    reply(nullptr, copy_page(result));
+    return true;
   };
   requests_.submit({.shard = request.shard,
                     .body = protocol::Scan{request.shard, request.container, request.from_hash,
@@ -162,6 +171,7 @@ void StreamReader::count(ContainerId container, Reply<std::uint64_t> reply) {
   const auto on_result = [tally, end_shard](ServerId, const protocol::CountResult& result) {
     tally->objects += result.objects;
     end_shard(nullptr);
+    return true;
   };
   for (protocol::ShardIndex shard = 0; shard < context_.shard_count(); ++shard) {
     requests_.submit({.shard = shard,
@@ -178,9 +188,11 @@ void StreamReader::call_agent(const std::shared_ptr<const AgentRequest>& request
     if (result.corrupt_key) {
       mend_and_retry(server, request->container, *result.corrupt_key, deadline, reply,
                      [=, this] { call_agent(request, deadline, reply); });
-    } else {
-      reply(nullptr, {std::string(result.result), result.next_hash});
+      return true;
     }
+    if (!makes_progress(*request, result)) return false;
+    reply(nullptr, {std::string(result.result), result.next_hash});
+    return true;
   };
   protocol::CallAgent call{.shard = request->shard,
                            .container = request->container,

@@ -1,6 +1,7 @@
 // What clients and other servers say to a memory server over a stream.
 //
-// Each frame is one `DataRequest` or one `DataReply`. A reply repeats its request's ID.
+// Each frame is one `DataRequest` or one `DataReply`. A reply repeats its request's ID, and
+// is matched by that alone: a server whose disk has failed leaves some requests unanswered.
 // `Write` and `AskCredit` are run and answered in the order of their arrival; other
 // replies may overtake. Any request may be repeated. Views borrow the frame that they came from.
 #pragma once
@@ -116,8 +117,9 @@ struct UrgentPing {
 // ---- Writes and credit ----
 
 /// A run of one shard's stream. A member, complete or filling, takes it only at exactly its own
-/// shard epoch. It applies each record that is newer than both the stored object (or tombstone) and
-/// its watermark, and acknowledges the others unchanged. It need not check for gaps.
+/// shard epoch. It applies each record that is newer than the stored object (or tombstone), and
+/// need not check for gaps. It acknowledges one under its watermark only if `saved` covers it too,
+/// and otherwise says `kBehind`, as it does if it holds a later owner's writes.
 struct WriteSection {
   ShardIndex shard = 0;
   std::uint64_t shard_epoch = 0;
@@ -178,8 +180,8 @@ struct CreditGrant {
 // ---- Reads ----
 //
 // A complete member answers them. So does a filling one that its source would complete, after it
-// has pulled what they read; the owner must know that it holds the owner's shard epoch. Any other
-// says `kNotServed`.
+// has pulled what they read or finished its fill; the owner must know that it holds the owner's
+// shard epoch. Any other says `kNotServed`.
 
 struct StoredObject {
   ContainerId container = 0;

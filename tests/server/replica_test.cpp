@@ -134,7 +134,8 @@ TEST_F(ReplicaTest, ALateRepeatDoesNotBringBackAForgottenErasure) {
   EXPECT_EQ(tombstones(1), 1U);
   owner.write(3, {}, 2);
   EXPECT_EQ(tombstones(1), 0U);
-  EXPECT_EQ(owner.write(1, {{"k", "v"}}), DataStatus::kOk);
+  EXPECT_EQ(owner.write(1, {{"k", "v"}}), DataStatus::kBehind);
+  EXPECT_EQ(owner.write(1, {{"k", "v"}}, 2), DataStatus::kOk);
   EXPECT_EQ(owner.read_datagram("k"), ReadStatus::kAbsent);
   EXPECT_EQ(server(1).holdings.store().pages().taken_bytes(), 0U);
 }

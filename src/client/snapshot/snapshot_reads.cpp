@@ -6,6 +6,7 @@
 
 #include "base/pause_point.hpp"
 #include "base/units.hpp"
+#include "client/page_span.hpp"
 #include "client/page_storage.hpp"
 #include "client/snapshot/snapshot_core.hpp"
 #include "protocol/checksum.hpp"
@@ -17,6 +18,12 @@ namespace {
 
 constexpr Duration kSnapshotPeerSilentAfter = 2 * protocol::StillReading::kInterval;
 constexpr Duration kSnapshotBusyPause = std::chrono::milliseconds(20);
+
+PageSpan span_of(const ScanRequest& request, const protocol::HeapRecord& record,
+                 std::optional<std::uint64_t> next_hash) {
+  return {request.shard, static_cast<std::uint32_t>(record.shards.size()), request.from_hash,
+          next_hash};
+}
 
 }  // namespace
 
@@ -147,7 +154,7 @@ bool SnapshotCore::on_no_copy(const PageRead& read) {
 bool SnapshotCore::on_tally(PageRead& read, protocol::ServerId server,
                             const protocol::AgentResult& result) {
   const std::optional<protocol::Tally> tally = protocol::decode<protocol::Tally>(result.result);
-  if (!tally) {
+  if (!tally || !span_of(read.request, record_, result.next_hash).advances()) {
     peers_.at(server).can_tally = false;
     return false;
   }
@@ -162,7 +169,9 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
   const auto* tally = std::get_if<protocol::AgentResult>(&answer);
   if (tally != nullptr && read.has_asked_for_tally) return on_tally(read, server, *tally);
   const auto* result = std::get_if<protocol::ScanResult>(&answer);
-  if (result == nullptr) {
+  const PageSpan span =
+      span_of(read.request, record_, result != nullptr ? result->next_hash : std::nullopt);
+  if (result == nullptr || !span.advances()) {
     const auto* given = std::get_if<protocol::Refusal>(&answer);
     const protocol::Refusal refusal = given != nullptr ? *given : protocol::Refusal{};
     if (refusal.status == protocol::DataStatus::kNoSpace) {
@@ -192,17 +201,21 @@ bool SnapshotCore::on_page(PageRead& read, const protocol::DataReply::Body& answ
   page.objects.reserve(result->items.size());
   for (const protocol::ScanItem& item : result->items) {
     const std::uint64_t hash = protocol::key_hash(seed, item.key);
-    if (read.request.keys_only || item.checksum == protocol::object_checksum(hash, item.value)) {
+    if (span.contains(hash) &&
+        (read.request.keys_only || item.checksum == protocol::object_checksum(hash, item.value))) {
       page.objects.push_back({kept(item.key), kept(item.value)});
       continue;
     }
-    // The page ends here. The next starts with this object, and so goes to the other copy.
-    while (!page.objects.empty() && protocol::key_hash(seed, page.objects.back().key) == hash)
-      page.objects.pop_back();
-    page.next_hash = hash;
-    if (hash > read.request.from_hash) break;
-    read.corrupt.insert(server);
-    return false;
+    // The page ends here. The next starts with this object, and so goes to the other copy. Its own
+    // key may be what is corrupt, so the cursor comes from the one before.
+    const auto last_hash = [&] { return protocol::key_hash(seed, page.objects.back().key); };
+    while (!page.objects.empty() && last_hash() == hash) page.objects.pop_back();
+    if (page.objects.empty()) {
+      read.corrupt.insert(server);
+      return false;
+    }
+    page.next_hash = last_hash() + 1;
+    break;
   }
   read.reply(nullptr, std::move(page));
   return true;

@@ -169,10 +169,10 @@ void Comparer::ask(Copy& copy, const Name& name, protocol::ServerId holder,
     link.connection = dial_source(outputs_, holder, *copy.record->address_of(holder));
   }
   if (link.requests.empty()) link.active_at = now_;
-  link.requests[++last_request_] = {name, copy.check->shard_epoch()};
+  const protocol::DataRequest request{++last_request_, std::move(body)};
+  link.requests[request.id] = {name, copy.check->shard_epoch(), AskedPage::of(request)};
   copy.asked.insert(holder);
-  outputs_.send(link.connection,
-                protocol::encode(protocol::DataRequest{last_request_, std::move(body)}));
+  outputs_.send(link.connection, protocol::encode(request));
 }
 
 bool Comparer::on_frame(ConnectionId connection, std::string_view frame) {
@@ -211,7 +211,7 @@ void Comparer::take_answer(const Request& request, protocol::ServerId holder,
       pull = {connection, state->saved, state->newest};
     }
   } else {
-    std::optional<PageDecoder> page = PageDecoder::open(frame);
+    std::optional<PageDecoder> page = PageDecoder::open(frame, request.page);
     if (!page || !copy.check->wanted_tail(holder)) return;
     const protocol::Shard& copies = copy.record->shards[index];
     const bool are_the_members = copies.members.size() == 2 &&
@@ -220,8 +220,9 @@ void Comparer::take_answer(const Request& request, protocol::ServerId holder,
     const protocol::DataStatus status =
         are_the_members ? merger_.merge_twins_tail(copy.heap, index, copy.generation, *page)
                         : merger_.merge(copy.heap, index, copy.generation, *page);
-    if (status != protocol::DataStatus::kOk) return;
-    const std::optional<std::uint64_t> next = std::get<protocol::ObjectPage>(answer).next;
+    std::optional<std::uint64_t> next;
+    protocol::ContainerId unused = 0;
+    if (status != protocol::DataStatus::kOk || !page->finish(next, unused)) return;
     pull.cursor = next.value_or(0);
     if (!next) {
       copy.check->note_pulled(holder);

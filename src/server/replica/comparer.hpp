@@ -53,6 +53,7 @@ class Comparer {
   struct Request {
     Name name;
     protocol::Epoch shard_epoch = 0;
+    AskedPage page;
   };
 
   struct Link {

@@ -13,7 +13,6 @@ using protocol::FillState;
 constexpr std::ptrdiff_t kMaxPages = 4;
 // So that one silent source cannot hold every place.
 constexpr std::ptrdiff_t kMaxPagesFromOneSource = 2;
-constexpr std::uint64_t kPullId = 1;
 
 constexpr Duration kTickInterval = 4ms;
 // A page takes a worker 1 to 3 ms, so even the busiest gives a repair about a tenth of its time.
@@ -46,6 +45,14 @@ protocol::DataRequest::Body next_request(const Fill& fill) {
                                       last == UINT64_MAX ? std::nullopt : std::optional(last + 1)};
   if (fill.twins.back().is_unchecked) return protocol::PullUnchecked{stretch};
   return stretch;
+}
+
+void follow_epoch(Fill& fill) {
+  const protocol::Epoch epoch = fill.heap->shard(fill.shard).progress().epoch;
+  const bool is_in_list =
+      fill.next_container == protocol::kKeptForUndo || fill.next_container == protocol::kHeldWrites;
+  // Such a cursor is the source's own, and the source may have restarted.
+  if (std::exchange(fill.asked_in, epoch) != epoch && is_in_list) fill.next_hash = 0;
 }
 
 /// It reads the rest of the shard twice, so it is done only for want of room.
@@ -192,10 +199,11 @@ bool Filler::pull_next() {
     retry_later(std::move(fill));
     return true;
   }
-  fill->asked_in = fill->heap->shard(fill->shard).progress().epoch;
+  follow_epoch(*fill);
   if (!fill->damage.empty()) fill->twins.back().complete = asks_complete_member(*fill);
-  const protocol::DataRequest request{kPullId, next_request(*fill)};
+  const protocol::DataRequest request{++last_pull_, next_request(*fill)};
   Puller& puller = free_puller_for(*fill);
+  puller.asked = AskedPage::of(request);
   puller.fill = std::move(fill);
   puller.active_at = last_asked_ = now_;
   puller.received_bytes = outputs_.received_bytes(puller.connection);
@@ -219,13 +227,13 @@ bool Filler::on_frame(ConnectionId connection, std::string_view frame) {
   if (puller == pullers_.end()) return false;
   if (!puller->fill) return true;
   next_claim_ = {};
-  if (std::optional<PageDecoder> page = PageDecoder::open(frame)) {
+  if (std::optional<PageDecoder> page = PageDecoder::open(frame, puller->asked)) {
     rest_ = rest_for(frame.size(), ledger_.server_balance().used_bytes);
     take_page(std::exchange(puller->fill, nullptr), *page);
     return true;
   }
   const auto reply = protocol::decode<protocol::DataReply>(frame);
-  if (reply && reply->id != kPullId) return true;
+  if (reply && reply->id != puller->asked.id) return true;
   const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
   // An ousted copy may never pass.
   if (Fill& fill = *puller->fill; refusal != nullptr &&

@@ -53,6 +53,7 @@ class Filler {
     Instant active_at;           // When it last asked, or a part of the page came.
     std::uint64_t received_bytes = 0;
     bool receiving = false;
+    AskedPage asked;
   };
   using Pullers = std::list<Puller>;
 
@@ -79,6 +80,7 @@ class Filler {
   Outputs& outputs_;
   PageMerger& merger_;
   Pullers pullers_;
+  std::uint64_t last_pull_ = 0;
   Instant now_;
   Instant next_tick_;
   Instant last_asked_;

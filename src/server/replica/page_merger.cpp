@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/check.hpp"
 #include "protocol/corrupt_key.hpp"
 #include "protocol/returned_copy.hpp"
 
@@ -26,6 +27,19 @@ void add_spans_of(protocol::ServerId holder, const protocol::Shard& shard, Epoch
   for (const protocol::OustedCopy& copy : shard.ousted) {
     if (copy.server == holder) spans.emplace(copy.since, copy.until);
   }
+}
+
+/// The copy that a page goes into.
+ShardCopy& copy_for(const PageDecoder& page, HeapCopy& heap, protocol::ShardIndex shard) {
+  FARHEAP_CHECK(page.asked().from.heap == heap.id() && page.asked().from.shard == shard);
+  return heap.shard(shard);
+}
+
+/// A key that the sender has only just restored may be anywhere in its cell.
+bool was_asked_for(const AskedPage& asked, const HashRange& shard, protocol::ContainerId container,
+                   std::uint64_t hash) {
+  return asked.covers(container, {hash, hash}) ||
+         asked.covers(container, shard.cell(shard.cell_of(hash)));
 }
 
 protocol::Epoch first_epoch_outside(const EpochSpans& spans) {
@@ -56,8 +70,8 @@ PageMerger::PageMerger(Holdings& holdings, std::size_t worker, Outputs& outputs,
 
 DataStatus PageMerger::merge_within(Room room, const std::shared_ptr<HeapCopy>& heap,
                                     protocol::ShardIndex shard, std::uint64_t generation,
-                                    PageDecoder& page, Shortfall* shortfall) {
-  ShardCopy& copy = heap->shard(shard);
+                                    PageDecoder& page, Shortfall* shortfall, OnDamage on_damage) {
+  ShardCopy& copy = copy_for(page, *heap, shard);
   // Once for the page, whose own first object may make a backlog.
   room.for_any = !copy.is_backlogged();
   protocol::Version without_undo;
@@ -82,11 +96,21 @@ DataStatus PageMerger::merge_within(Room room, const std::shared_ptr<HeapCopy>& 
         if (valid && !is_sound(run_.last())) {
           corrupt.push_back(
               {object.container, {run_.last().hash, run_.last().hash}, object.version});
+        } else if (valid) {
+          valid = was_asked_for(page.asked(), copy.range(), object.container, run_.last().hash);
         }
       }
       if (!valid) {
         run_.clear();
         return DataStatus::kBadRequest;
+      }
+      if (on_damage == OnDamage::kLeaveOut && !corrupt.empty()) {
+        if (stray || !copy.has_as_new({object.container, run_.last()})) {
+          run_.clear();
+          return DataStatus::kNotServed;
+        }
+        run_.drop_last();
+        corrupt.clear();
       }
     }
     outputs_.serve_reads();
@@ -120,7 +144,7 @@ DataStatus PageMerger::merge_twins_tail(const std::shared_ptr<HeapCopy>& heap,
 }
 
 DataStatus PageMerger::merge_saved_tombstones(const Fill& fill, PageDecoder& page) {
-  Room room{.for_any = !fill.heap->shard(fill.shard).is_backlogged()};
+  Room room{.for_any = !copy_for(page, *fill.heap, fill.shard).is_backlogged()};
   DataStatus status = DataStatus::kOk;
   while (status == DataStatus::kOk && page.has_objects()) {
     protocol::StoredObject object;
@@ -139,7 +163,7 @@ DataStatus PageMerger::merge_saved_tombstones(const Fill& fill, PageDecoder& pag
 }
 
 DataStatus PageMerger::merge_kept(const Fill& fill, PageDecoder& page, bool& has_all) {
-  ShardCopy& copy = fill.heap->shard(fill.shard);
+  ShardCopy& copy = copy_for(page, *fill.heap, fill.shard);
   // Even an empty page carries the watermark.
   DataStatus status = copy.fill(lane_, fill.generation, page.saved(), {}, {}).status;
   while (status == DataStatus::kOk && page.has_objects()) {
@@ -169,14 +193,14 @@ void PageMerger::take_back(const std::shared_ptr<HeapCopy>& heap, protocol::Shar
 }
 
 DataStatus PageMerger::merge_held(const Fill& fill, PageDecoder& page) {
+  ShardCopy& copy = copy_for(page, *fill.heap, fill.shard);
   DataStatus status = DataStatus::kOk;
   while (status == DataStatus::kOk && page.has_objects()) {
     protocol::StoredObject object;
     if (!page.next(object) || !run_.add(*fill.heap, fill.shard, write_of(object)))
       return DataStatus::kBadRequest;
     const ContainerWrite& held = run_.prepare().front();
-    status = run_.room().for_any ? fill.heap->shard(fill.shard).fill_held(fill.generation, held)
-                                 : DataStatus::kNoSpace;
+    status = run_.room().for_any ? copy.fill_held(fill.generation, held) : DataStatus::kNoSpace;
     run_.clear();
   }
   return status;
@@ -186,7 +210,7 @@ DataStatus PageMerger::merge_held(const Fill& fill, PageDecoder& page) {
 // nothing corrupt there, has the saved state of those hashes.
 DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uint64_t>& next_hash) {
   const Damage& damage = fill.damage.front();
-  ShardCopy& copy = fill.heap->shard(fill.shard);
+  ShardCopy& copy = copy_for(page, *fill.heap, fill.shard);
   PageDecoder whole = page;
   const bool is_whole_answer = !fill.twin_next_hash && !fill.twins.back().is_unchecked;
   bool is_all_sound = true;
@@ -315,7 +339,7 @@ DataStatus PageMerger::level_write(const Fill& fill, PageDecoder& page) {
   if (is_clear && !lacks_replaced && page.finish(next_hash, marks) &&
       !(next_hash && *next_hash <= own.hashes.last)) {
     const std::span<const ContainerWrite> theirs = run_.prepare();
-    ShardCopy& copy = fill.heap->shard(fill.shard);
+    ShardCopy& copy = copy_for(page, *fill.heap, fill.shard);
     if (run_.room().for_any)
       status = book(fill.heap, fill.shard, copy.give_up_write(lane_, fill.generation, own, theirs));
   }

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "server/replica/holdings.hpp"
-#include "server/replica/replies.hpp"
+#include "server/replica/page_decoder.hpp"
 #include "server/replica/upkeep_queue.hpp"
 #include "server/replica/write_run.hpp"
 
@@ -30,6 +30,13 @@ class PageMerger {
                              std::uint64_t generation, PageDecoder& page,
                              Shortfall* shortfall = nullptr) {
     return merge_within(allowed(), heap, shard, generation, page, shortfall);
+  }
+  /// The same, but it merges nothing corrupt: only the fill can have that mended, and may have
+  /// taken it back already. `kNotServed` means that the copy needs such an object.
+  protocol::DataStatus merge_for_read(const std::shared_ptr<HeapCopy>& heap,
+                                      protocol::ShardIndex shard, std::uint64_t generation,
+                                      PageDecoder& page) {
+    return merge_within(allowed(), heap, shard, generation, page, nullptr, OnDamage::kLeaveOut);
   }
   /// The same for the tail of the shard's only other member.
   protocol::DataStatus merge_twins_tail(const std::shared_ptr<HeapCopy>& heap,
@@ -60,12 +67,15 @@ class PageMerger {
   protocol::DataStatus level_write(const Fill& fill, PageDecoder& page);
 
  private:
+  enum class OnDamage : std::uint8_t { kKeep, kLeaveOut };
+
   protocol::DataStatus give_up_if_unsaved(Fill& fill,
                                           const std::optional<protocol::StoredObject>& theirs);
   Room allowed() const;
   protocol::DataStatus merge_within(Room room, const std::shared_ptr<HeapCopy>& heap,
                                     protocol::ShardIndex shard, std::uint64_t generation,
-                                    PageDecoder& page, Shortfall* shortfall);
+                                    PageDecoder& page, Shortfall* shortfall,
+                                    OnDamage on_damage = OnDamage::kKeep);
   protocol::DataStatus apply_run(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                                  std::uint64_t generation, protocol::Version saved, Room& allowed);
   protocol::DataStatus book(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,

@@ -8,7 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t kStretchPullId = 1;
 constexpr std::size_t kMostAskedOfASource = 256;
 constexpr std::size_t kBytesPerWaitingPull = 256;
 /// With no byte from it. The owner asks other copies meanwhile.
@@ -21,12 +20,19 @@ constexpr Duration kPauseAfterFailure = 100ms;
 bool ReadThrough::begin(Request request, const std::shared_ptr<HeapCopy>& heap,
                         protocol::ShardIndex shard, std::vector<Stretch> stretches) {
   // In this order, so that a newer record makes the generation fail its checks.
-  const std::uint64_t generation = heap->shard(shard).progress().generation;
+  const ShardCopy::Progress progress = heap->shard(shard).progress();
+  const std::uint64_t generation = progress.generation;
   const auto record = heap->record();
   if (record->removed || heap->shard(shard).standing() != Standing::kCurrent) return false;
   const protocol::Shard& copies = record->shards[shard];
   const protocol::Member* self = copies.find_member(holdings_.self());
   if (self == nullptr || !copies.source_completes(*self)) return false;
+  if (progress.filled_since) {
+    if (*progress.filled_since != 0) return false;
+    request.pulled = {generation};
+    ended_.push_back(std::move(request));
+    return true;
+  }
   const std::string* address = record->address_of(self->source);
   if (address == nullptr) return false;
   // An earlier span or source may have missed the drop of a container.
@@ -64,13 +70,15 @@ ReadThrough::Sources::iterator ReadThrough::find_link(ConnectionId connection) {
 void ReadThrough::ask(Source& source) {
   for (; !source.queued.empty() && source.asked.size() < kMostAskedOfASource;
        source.queued.pop_front()) {
-    const auto& [waiting, stretch] = source.queued.front();
+    auto& [waiting, stretch, asked] = source.queued.front();
     if (waiting->pulls_left == 0) continue;
     if (source.asked.empty()) source.active_at = now_;
     const protocol::PullStretch pull{{waiting->heap->id(), waiting->shard, waiting->shard_epoch,
                                       stretch.container, stretch.from_hash},
                                      stretch.until_hash};
-    outputs_.send(source.connection, protocol::encode(protocol::DataRequest{kStretchPullId, pull}));
+    const protocol::DataRequest request{++last_pull_, pull};
+    asked = AskedPage::of(request);
+    outputs_.send(source.connection, protocol::encode(request));
     source.asked.push_back(source.queued.front());
   }
 }
@@ -80,14 +88,15 @@ bool ReadThrough::on_frame(ConnectionId connection, std::string_view frame) {
   if (entry == sources_.end()) return false;
   Source& source = entry->second;
   source.active_at = now_;
-  if (std::optional<PageDecoder> page = PageDecoder::open(frame); page && !source.asked.empty()) {
+  if (auto page = source.asked.empty() ? std::nullopt
+                                       : PageDecoder::open(frame, source.asked.front().page)) {
     Pull pull = std::move(source.asked.front());
     source.asked.pop_front();
     take_page(source, std::move(pull), *page);
     ask(source);
   } else if (const auto reply = protocol::decode<protocol::DataReply>(frame);
              !reply || !std::holds_alternative<protocol::Welcome>(reply->body)) {
-    // A refusal may overtake pages, which could then not be matched to their pulls.
+    // A refusal, or a later pull's page. Either way, the first may never be answered.
     outputs_.close(connection);
     give_up(source);
   }
@@ -99,7 +108,7 @@ void ReadThrough::take_page(Source& source, Pull pull, PageDecoder& page) {
   if (waiting.pulls_left == 0) return;
   std::optional<std::uint64_t> next_hash;
   protocol::ContainerId next_container = 0;
-  if (merger_.merge(waiting.heap, waiting.shard, waiting.pulled.generation, page) !=
+  if (merger_.merge_for_read(waiting.heap, waiting.shard, waiting.pulled.generation, page) !=
           protocol::DataStatus::kOk ||
       !page.finish(next_hash, next_container)) {
     fail(waiting);

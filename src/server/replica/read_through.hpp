@@ -1,7 +1,8 @@
 // Lets a filling member answer reads before its fill has ended.
 //
 // The member has every write since it joined, and its source all before that. So a read waits here
-// while just the hashes that it needs are pulled and merged, and is then served as usual.
+// while just the hashes that it needs are pulled and merged, and is then served as usual. Once the
+// fill is done, nothing is pulled.
 #pragma once
 
 #include <deque>
@@ -67,6 +68,7 @@ class ReadThrough {
   struct Pull {
     std::shared_ptr<Waiting> waiting;
     Stretch stretch;
+    AskedPage page;  // Once it has been asked.
   };
 
   struct Source {
@@ -90,6 +92,7 @@ class ReadThrough {
   Outputs& outputs_;
   PageMerger& merger_;
   Sources sources_;
+  std::uint64_t last_pull_ = 0;
   std::vector<Request> ended_;
   Instant now_;
 };

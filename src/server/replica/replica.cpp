@@ -175,13 +175,20 @@ void Replica::want_record(protocol::HeapId heap) {
 }
 
 void Replica::send(ConnectionId connection, ReplyFrame frame, bool skips_gate) {
-  if (skips_gate || gate_.is_open() || answers_read(frame.bytes()) ||
-      (gate_.spares_nodes() && peers_.at(connection).is_server)) {
+  if (skips_gate || gate_.is_open() || answers_read(frame.bytes()))
     return outputs_.send_objects(connection, std::move(frame));
-  }
+  Peer& peer = peers_.at(connection);
+  // A server of 0.7 pairs pages with pulls by their order, so none may follow one that was dropped.
+  if (gate_.spares_nodes() && peer.is_server && peer.withheld_answers == 0)
+    return outputs_.send_objects(connection, std::move(frame));
+  const std::size_t count = peer.has_pulled ? 1 : 0;
+  peer.withheld_answers += count;
   frame.charges().push_back(budget_.charge(frame.own_bytes() + kHeldReplyBytes));
-  gate_.pass([this, connection, frame = std::move(frame)]() mutable {
-    if (peers_.contains(connection)) outputs_.send_objects(connection, std::move(frame));
+  gate_.pass([this, connection, count, frame = std::move(frame)]() mutable {
+    if (const auto asker = peers_.find(connection); asker != peers_.end()) {
+      asker->second.withheld_answers -= count;
+      outputs_.send_objects(connection, std::move(frame));
+    }
     outputs_.serve_reads();
   });
 }

@@ -70,6 +70,8 @@ class Replica {
     Owner owner;             // Set by an owner's greeting.
     bool is_server = false;  // Set by another server's.
     bool told_fenced = false;
+    bool has_pulled = false;
+    std::size_t withheld_answers = 0;         // Since its first pull.
     protocol::Epoch handed_epoch = 0;         // Of the last record that it was given.
     std::optional<protocol::Hello> lifeline;  // The greeting that made it one.
     std::shared_ptr<void> readers_place;

@@ -146,27 +146,4 @@ void PageEncoder::count_item() {
   if (++count_ == kLongList) frame_.bytes().reserve(protocol::kPageBytes + kSlackBytes);
 }
 
-std::optional<PageDecoder> PageDecoder::open(std::string_view frame) {
-  const std::string head = head_of<protocol::ObjectPage>(0);
-  if (frame.size() < head.size() || frame[head.size() - 1] != head.back()) return std::nullopt;
-  PageDecoder page(frame.substr(head.size()));
-  if (!page.reader_.get(page.saved_) || !page.reader_.get(page.objects_left_)) return std::nullopt;
-  return page;
-}
-
-bool PageDecoder::next(protocol::StoredObject& object) {
-  constexpr std::size_t kAheadBytes = 2048;
-  constexpr std::size_t kUsualBytes = 6 * kCacheLineBytes;
-  if (reader_.rest().size() > kAheadBytes + kUsualBytes) {
-    prefetch_bytes(reader_.rest().data() + kAheadBytes, kUsualBytes);
-  }
-  --objects_left_;
-  return reader_.get(object);
-}
-
-bool PageDecoder::finish(std::optional<std::uint64_t>& next_hash,
-                         protocol::ContainerId& next_container) {
-  return reader_.get(next_hash) && reader_.get(next_container) && reader_.rest().empty();
-}
-
 }  // namespace farheap::server

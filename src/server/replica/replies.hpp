@@ -67,25 +67,4 @@ class PageEncoder {
   std::uint32_t count_ = 0;
 };
 
-/// Reads an `ObjectPage` one object at a time. Decoding it whole would keep reads waiting.
-class PageDecoder {
- public:
-  /// Empty if the frame is not an `ObjectPage`.
-  static std::optional<PageDecoder> open(std::string_view frame);
-
-  protocol::Version saved() const { return saved_; }
-  bool has_objects() const { return objects_left_ > 0; }
-  /// Both are false if the page is malformed.
-  [[nodiscard]] bool next(protocol::StoredObject& object);
-  [[nodiscard]] bool finish(std::optional<std::uint64_t>& next_hash,
-                            protocol::ContainerId& next_container);
-
- private:
-  explicit PageDecoder(std::string_view body) : reader_(body) {}
-
-  protocol::WireReader reader_;
-  protocol::Version saved_;
-  std::uint32_t objects_left_ = 0;
-};
-
 }  // namespace farheap::server

@@ -173,7 +173,7 @@ void Replica::dispatch(const Call& call, const Request& request) {
   }
   if (owner.heap) owner.heap->note_owner_activity();
   if constexpr (requires { stretches_of(0, request); }) {
-    if (pull_first(call, request)) return;
+    if (pull_first(call, request)) return resume_reads();
     std::is_same_v<Request, protocol::Read> ? owner.heap->count_reads(1) : owner.heap->count_page();
   }
   if constexpr (kIsOneOf<Request, protocol::Freeze, protocol::Thaw, protocol::ReleaseShard>) {
@@ -477,6 +477,7 @@ void Replica::serve(const Call& call, const protocol::ReadTail& request) {
 
 std::shared_ptr<HeapCopy> Replica::admit_pull(const Call& call, const protocol::Pull& pull,
                                               bool may_be_unchecked) {
+  call.peer.has_pulled = true;
   std::shared_ptr<HeapCopy> heap = holdings_.find(pull.heap);
   if (heap && pull.shard >= heap->shard_count()) {
     refuse(call, DataStatus::kNotServed);

@@ -59,6 +59,7 @@ void ShardCopy::note_word_before_writes() {
 void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return;
+  filled_since_ = since;
   extent_.move_start(std::min(extent_.since, since));
   if (since != 0) newest_in_own_spans_ = newest_;
   extent_.earlier_newest = std::max(newest_, extent_.through);

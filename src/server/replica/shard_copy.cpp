@@ -83,7 +83,7 @@ std::int64_t ShardCopy::adopt(Lane& lane, const protocol::Shard& shard, RecordEp
   const protocol::Member* found = is_missing ? nullptr : shard.find_member(self);
   const auto member = found != nullptr ? std::optional(*found) : std::nullopt;
   if (member != member_) {
-    ++generation_;
+    begin_generation();
     date_of_pages_ = {};
     pages_clean_through_ = {};
     if (member_ && member_->source != 0) had_other_source_ = true;
@@ -147,7 +147,7 @@ std::uint64_t ShardCopy::discard_all(Lane& lane) {
   readable_ = nullptr;
   held_ = nullptr;
   TableMap::discard_all(lane, std::move(tables_));
-  ++generation_;
+  begin_generation();
   largest_table_bytes_ = 0;
   saved_ = newest_ = whole_through_ = newest_at_sweep_ = pages_clean_through_ = {};
   extent_ = {};
@@ -180,7 +180,8 @@ ShardCopy::Progress ShardCopy::progress() {
           epochs_.shard,
           std::max(earlier_word_in_, extent_.first_word_in),
           save_date(),
-          extent_.first_owner_in_view()};
+          extent_.first_owner_in_view(),
+          filled_since_};
 }
 
 protocol::Epoch ShardCopy::idle_since() {
@@ -196,6 +197,15 @@ DataStatus ShardCopy::check(Epochs epochs) const {
   return member_ ? DataStatus::kOk : DataStatus::kNotServed;
 }
 
+bool ShardCopy::would_skip_unsaved(protocol::Epoch owner, protocol::Version saved,
+                                   std::span<const ContainerWrite> writes) const {
+  if (writes.empty()) return false;
+  // A fill can bring a later owner's writes just before its record comes.
+  if (newest_.owner_epoch > owner) return true;
+  return saved < saved_ && writes.front().write.version <= saved_ &&
+         writes.back().write.version > saved;
+}
+
 Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
                          std::span<const ContainerWrite> writes, const Room& room,
                          std::uint64_t run_start, bool is_holding) {
@@ -205,6 +215,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
     owners_word_ = std::max(owners_word_, saved);
     return {DataStatus::kNotServed};
   }
+  // An owner heeds no answer to a frame that a later one has overtaken. Otherwise this copy is at
+  // odds with it, and is reported like any that stays behind.
+  if (would_skip_unsaved(epochs.owner, saved, writes)) [[unlikely]]
+    return {DataStatus::kBehind};
   if (snapshots_) [[unlikely]] {
     if (snapshots_->is_frozen()) return {DataStatus::kNotServed};
     snapshots_->prefetch(writes);
@@ -243,7 +257,10 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
   applied.has_tail_to_trim = has_tail_to_trim;
   for (const ContainerWrite& change : writes) {
     // A late repeat could bring back an object whose tombstone has been forgotten.
-    if (change.write.version <= saved_) continue;
+    if (change.write.version <= saved_) {
+      FARHEAP_CHECK(change.write.version <= saved);
+      continue;
+    }
     if (is_holding) {
       hold_write(change);
       continue;
@@ -285,10 +302,16 @@ bool ShardCopy::is_backlogged() {
   return log_ && log_->is_backlogged();
 }
 
+bool ShardCopy::has_as_new(const ContainerWrite& change) {
+  const std::lock_guard hold(lock_);
+  const Object* own = tables_ ? find_rival(change) : nullptr;
+  return own != nullptr && own->version() >= change.write.version;
+}
+
 Applied ShardCopy::fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                         std::span<const ContainerWrite> writes, const Room& room) {
   const std::lock_guard hold(lock_);
-  if (generation != generation_) return {DataStatus::kStale};
+  if (generation != generation_ || filled_since_) return {DataStatus::kStale};
   if (standing_ == Standing::kCurrent && member_ && !member_->complete())
     extent_.note_page(saved, member_->since, date_of_pages_);
   // A source that has restarted may send again what it no longer knows to be erased for good.

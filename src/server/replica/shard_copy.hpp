@@ -92,6 +92,8 @@ class ShardCopy {
     protocol::Epoch word_in = 0;
     protocol::SaveDate date;
     protocol::Epoch first_owner_in_view = 0;
+    /// Set once this generation's fill is done: it took the span back to that epoch.
+    std::optional<protocol::Epoch> filled_since;
   };
 
   /// It adds the growth of the write that it last had no room for to `refused_bytes`.
@@ -184,6 +186,8 @@ class ShardCopy {
   void prefetch_for_writing() const { prefetch_bytes(this, sizeof *this); }
   /// Applies part of the owner's stream. It stops at a write that there is no room for. From one
   /// that it could not take back, or from the start if it `is_holding`, it only holds them.
+  /// It acknowledges a write without storing it only if `saved` covers it, or a later write of
+  /// the same stream has replaced it.
   Applied write(Lane& lane, Epochs epochs, protocol::Version saved,
                 std::span<const ContainerWrite> writes, const Room& room, std::uint64_t run_start,
                 bool is_holding);
@@ -195,7 +199,9 @@ class ShardCopy {
   void note_owner_gone();
   /// What is kept until a connected owner's watermark frees it.
   std::int64_t bytes_kept_for_owner();
-  /// Merges what a fill has pulled, unless the generation has changed since the fill began.
+  /// Whether it holds that write's version of its key, or a newer one.
+  bool has_as_new(const ContainerWrite& change);
+  /// Merges what a fill has pulled, unless that fill is done or its generation is over.
   /// `kBehind` means that a drop is still being applied, so the page must be pulled again.
   Applied fill(Lane& lane, std::uint64_t generation, protocol::Version saved,
                std::span<const ContainerWrite> writes, const Room& room);
@@ -340,6 +346,14 @@ class ShardCopy {
   };
 
   protocol::DataStatus check(Epochs epochs) const;
+  /// Whether it would leave out one of these writes, though their owner counts only those up to
+  /// `saved` as saved.
+  bool would_skip_unsaved(protocol::Epoch owner, protocol::Version saved,
+                          std::span<const ContainerWrite> writes) const;
+  void begin_generation() {
+    ++generation_;
+    filled_since_.reset();
+  }
   std::uint64_t hash_of(protocol::ContainerId container, std::string_view key) const {
     return protocol::key_hash(protocol::container_seed(heap_, container), key);
   }
@@ -488,6 +502,7 @@ class ShardCopy {
   /// The newest write that an owner has sent here during this membership, or zero.
   protocol::Version newest_sent_;
   std::uint64_t generation_ = 0;
+  std::optional<protocol::Epoch> filled_since_;
   std::unique_ptr<TableMap> tables_;
   std::uint64_t largest_table_bytes_ = 0;
   protocol::Version saved_;

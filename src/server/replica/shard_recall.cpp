@@ -20,7 +20,7 @@ void ShardCopy::follow_recall(const protocol::Shard& shard, protocol::Epoch owne
   const bool has_new_epochs = shard.epoch != epochs_.shard || owner_epoch != epochs_.owner;
   if (std::exchange(is_recalled_, is_recalled) == is_recalled && !(is_recalled && has_new_epochs))
     return;
-  ++generation_;
+  begin_generation();
   has_compared_tail_ = false;
 }
 

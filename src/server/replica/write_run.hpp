@@ -27,6 +27,7 @@ class WriteRun {
   bool full() const { return size_ == kMaxWrites || bytes_ >= kMaxBytes; }
   std::size_t size() const { return size_; }
   const Write& last() const { return writes_[size_ - 1].write; }
+  void drop_last() { bytes_ -= writes_[--size_].write.value.size(); }
   /// Call it after each `prepare()`.
   void clear() {
     size_ = bytes_ = copied_bytes_ = 0;

@@ -226,11 +226,16 @@ void ServerNode::send(server::ConnectionId connection, std::string frame) {
       frame = protocol::encode(*reply);
     }
   }
+  if (alter_reply_ && !dialled_.contains(connection)) {
+    protocol::DataReply reply = protocol::decode<protocol::DataReply>(frame).value();
+    if (!alter_reply_(reply)) return;
+    frame = protocol::encode(reply);
+  }
   network().send(connection, std::move(frame));
 }
 
 server::ConnectionId ServerNode::dial(protocol::ServerId /*server*/, const std::string& address) {
-  return network().dial(*this, address);
+  return *dialled_.insert(network().dial(*this, address)).first;
 }
 
 void ServerNode::close(server::ConnectionId connection) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,9 @@ class ServerNode final : public Process, private server::Outputs {
   void fail_a_sync();
   /// Its tails no longer say which writes it has in view, as in release 0.5.0.
   void give_tails_as_of_old() { gives_old_tails_ = true; }
+  /// From now on `alter` may change each reply to an owner, reader or server. False drops it.
+  using AlterReply = std::function<bool(protocol::DataReply&)>;
+  void alter_replies(AlterReply alter) { alter_reply_ = std::move(alter); }
   std::uint64_t discarded_bytes() { return holdings_.store().discarded_bytes(); }
   std::optional<protocol::FlashReport> flash_report() { return holdings_.flash_report(); }
   /// The blocks that are neither free nor open.
@@ -118,6 +122,8 @@ class ServerNode final : public Process, private server::Outputs {
   std::function<void()> on_leave_;
   bool report_due_ = false;
   bool gives_old_tails_ = false;
+  AlterReply alter_reply_;
+  std::set<Socket> dialled_;
 };
 
 }  // namespace farheap::sim
