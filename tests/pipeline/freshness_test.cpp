@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "farheap/hash_map.hpp"
-#include "runtime/heap/core_heap.hpp"
+#include "pipeline/room_hog.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "support/small_heap.hpp"
 
@@ -70,31 +70,6 @@ TEST(Freshness, AnEntryThatHasHadTheSlotSinceOutdatesAnAnswer) {
   EXPECT_FALSE(is_fresh(Provenance::Slot::kTaken, 2));
 }
 
-/// Keeps all the room that it is given.
-class RoomHog {
- public:
-  RoomHog() = default;
-  RoomHog(const RoomHog&) = delete;
-  RoomHog& operator=(const RoomHog&) = delete;
-  ~RoomHog() {
-    for (runtime::Entry* entry : held_) runtime::Store::discard(*entry);
-  }
-
-  void take_all(runtime::CoreSpace& space) {
-    using runtime::Queue;
-    for (const std::size_t bytes : {1000U, 0U}) {
-      for (const Queue queue : {Queue::kProbation, Queue::kMain}) {
-        const runtime::Allocation wanted{queue, runtime::Urgency::kReadMiss, space.index(),
-                                         "eight by", bytes};
-        while (auto* entry = space.heap().engine().try_allocate(wanted)) held_.push_back(entry);
-      }
-    }
-  }
-
- private:
-  std::vector<runtime::Entry*> held_;
-};
-
 using UnsavedClearTest = SmallHeapTest;
 
 TEST_F(UnsavedClearTest, AMissThatFindsNoRoomBringsNoClearedEntryBack) {
@@ -116,7 +91,7 @@ TEST_F(UnsavedClearTest, AMissThatFindsNoRoomBringsNoClearedEntryBack) {
   {
     RoomHog hog;
     for (const std::uint64_t key : keys) {
-      hog.take_all(runtime::core_of(second.space()));
+      hog.take_all(runtime::core_of(second.space()), runtime::Urgency::kReadMiss);
       second.prefetch(std::array{key});
     }
     // Longer than an answer is kept for want of room.

@@ -106,7 +106,7 @@ OpenHeaps save_behind_gates(bool (*save)(CoreHeap&), ExitHandler handler) {
   OpenHeaps heaps = shut_all_for_exit(state, handler);
   const Instant deadline = Clock::now() + kTimeToDrainAtExit;
   for (const auto& heap : heaps) {
-    GateDrain drain(heap->gate());
+    GateDrain drain(heap->gate(), HeapGate::Keeper::kExit);
     wait_no_later_than(deadline, [&] { return drain.look().has_value(); });
   }
   set_exit_stage(heaps, HeapGate::Stage::kParking);

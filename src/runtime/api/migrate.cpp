@@ -4,11 +4,14 @@
 
 #include <exception>
 #include <optional>
+#include <utility>
 
-#include "farheap/detail/whole_call.hpp"
+#include "base/pause_point.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/interface/dropped_writes.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/space.hpp"
+#include "runtime/memory/shut_gate.hpp"
 
 namespace farheap::detail {
 namespace {
@@ -34,22 +37,47 @@ void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
   std::rethrow_exception(error);
 }
 
+// Freezes the key, or with none the whole space, at an instant when no call is half way through its
+// changes. If it throws, nothing is frozen.
+void freeze_behind_gate(runtime::Space& space, std::string_view key) {
+  runtime::OpenHeap& heap = space.heap();
+  const auto turn = heap.lock_in_line(heap.gate().migrations_turn());
+  runtime::ShutGate gate(heap.gate(), runtime::HeapGate::Keeper::kMigration);
+  const Instant deadline = Clock::now() + heap.timeout();
+  const runtime::Caller& caller = runtime::Caller::current();
+  const auto drain = [&] {
+    const auto gives_up = [&] { return Clock::now() >= deadline || caller.is_cut_short(); };
+    if (gate.drain(gives_up, [&] { heap.check_owned(); })) return;
+    caller.check_not_cut_short();
+    throw Unavailable("a root of heap \"" + heap.name() +
+                      "\" was not migrated, because another thread or task has stayed in the midst "
+                      "of a write for the heap's timeout; nothing was changed, so try again");
+  };
+  pause_point("freeze.awaiting");
+  drain();
+  space.freeze(key);
+  absl::Cleanup thaw = [&] { space.thaw(key); };
+  if (!gate.is_held()) drain();  // A caller was let in, perhaps before the freeze.
+  std::move(thaw).Cancel();
+}
+
 }  // namespace
 
 bool migrate_container(const ObjectSpace& objects, const Migration& migration, Fill fill) {
-  const WholeCall whole;
   runtime::OpenHeap& heap = unwrap(objects).heap();
+  runtime::DroppedWrites::await({.heap = &heap});
   const Catalog::Migration step = for_catalog(heap, migration, false);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, {});
   if (!old) return false;
+  const runtime::OpenMigration whole(heap.gate());
   runtime::Space& original = heap.space(*old, step.name);
   runtime::Space& successor = heap.catalog().make_successor(step);
   bool is_frozen = false;
   // The flush closes the fast paths that check nothing.
   const auto freeze = [&] {
-    original.freeze({});
+    freeze_behind_gate(original, {});
     is_frozen = true;
-    original.await_changes({});
+    heap.catalog().unfinished_clears().await(original);
     heap.save_all();
   };
   run_or_undo(
@@ -69,15 +97,15 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor) {
-  const WholeCall whole;
   runtime::OpenHeap& heap = unwrap(objects).heap();
+  runtime::DroppedWrites::await({.heap = &heap});
   const Catalog::Migration step = for_catalog(heap, migration, true);
   const std::optional<std::uint64_t> old = heap.catalog().start_migration(step, initial);
   if (!old) return false;
+  const runtime::OpenMigration whole(heap.gate());
   const ObjectId original = heap.catalog().pointer_ids().name(*old);
-  unwrap(objects).freeze(original.key());
-  const absl::Cleanup thaw = [&] { unwrap(objects).thaw(original.key()); };
-  unwrap(objects).await_changes(original.key());
+  freeze_behind_gate(unwrap(objects), original.key());
+  absl::Cleanup thaw = [&] { unwrap(objects).thaw(original.key()); };
   ObjectId successor;
   heap.catalog().convert(step, [&] { successor = make_successor(original); });
   run_or_undo(
@@ -89,6 +117,7 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
         const runtime::OwnChanges undoing;
         free_successor(successor);
       });
+  std::move(thaw).Cancel();  // It stays frozen until it is freed.
   return true;
 }
 

@@ -110,15 +110,22 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
   // No write to the successor may be saved while a restart would still find the old root.
   const auto rename = [&] { roots_.put_first(name, encode_root(successor, migration.to)); };
   root->type.is_object ? rename() : remove_container(name, heap_.space(old, name), rename);
+  // An object that no root reaches must take no writes, so it thaws only once it has gone.
+  const auto free_old_object = [this, id = ObjectId{heap_.id(), old}] {
+    pause_point("migrate.freeing");
+    heap_.save_queued();
+    free_owned_or_leak(id.number, objects_);
+    layouts_.erase(id.number);
+    objects_.unowned_handle().erase_last(id.key());
+    objects_.thaw(id.key());
+  };
   try {
     const ErrorsUnheard by_the_caller;
-    if (!root->type.is_object) return unmark(successor);
-    heap_.save_queued();
-    free_owned_or_leak(old, objects_);
-    heap_.handle(objects_).erase_last(ObjectId{heap_.id(), old}.key());
-    layouts_.erase(old);
-  } catch (...) {  // NOLINT(bugprone-empty-catch)
-    // The migration is done. What is left only takes up space.
+    root->type.is_object ? free_old_object() : unmark(successor);
+  } catch (...) {
+    // The migration is done, and a mark on a named root means nothing.
+    if (root->type.is_object)
+      spawn_chore([this, free_old_object] { outlast_outages(free_old_object); });
   }
 }
 

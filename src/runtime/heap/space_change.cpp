@@ -252,6 +252,7 @@ bool CoreSpace::move_or_let_go(WritePin& pin) {
   if (again.pin < kMissing) pin = make_write_pin(pins, again);
   if (pin.is_held() && again.entry->value_bytes() == wanted.value_bytes) {
     copy_to(pin, fresh);
+    check_writable(key);  // It has waited outside the gate.
     return true;
   }
   Store::discard(fresh);

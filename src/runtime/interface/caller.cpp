@@ -96,6 +96,11 @@ WholeCall::WholeCall() : caller_(runtime::Caller::current()) {
   caller_.begin_scope(runtime::Caller::Scope::kCall);
 }
 
-WholeCall::~WholeCall() { caller_.end_scope(runtime::Caller::Scope::kCall); }
+// A conversion may make and free objects in other heaps, which must then outlast it too.
+WholeCall::~WholeCall() {
+  if (const auto kept = caller_.kept_gates(); kept != 0) [[unlikely]]
+    caller_.set_kept_gates(kept | caller_.gates());
+  caller_.end_scope(runtime::Caller::Scope::kCall);
+}
 
 }  // namespace farheap::detail

@@ -113,6 +113,10 @@ class Caller {
     scopes_.store(scopes_ - static_cast<std::uint64_t>(scope), std::memory_order_release);
     leave_unused_gates();
   }
+  /// The gates that a migration keeps it inside between its changes. One bit stands for all that
+  /// are listed. Any thread may ask, after `gates`.
+  Gates kept_gates() const { return kept_gates_; }
+  void set_kept_gates(Gates kept) { kept_gates_ = kept; }
   bool has_open_change() const { return scopes_ >= static_cast<std::uint64_t>(Scope::kChange); }
 
   /// Whether it runs on one of the library's background threads, which must say so first.
@@ -222,6 +226,7 @@ class Caller {
   std::shared_ptr<void> open_claims_;
   void* open_build_ = nullptr;
   std::uint64_t background_frees_ = 0;
+  std::atomic<Gates> kept_gates_{0};
   RevocableCalls revocable_calls_;
   Traces traces_;
 };

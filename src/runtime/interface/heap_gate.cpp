@@ -23,6 +23,8 @@ Caller::Gates take_gate_bit() {
   return ++last_listed_gate;
 }
 
+bool is_changing(const Caller& caller) { return (caller.gates() | caller.kept_gates()) != 0; }
+
 }  // namespace
 
 HeapGate::HeapGate(const Host& host) : bit_(take_gate_bit()), host_(host) {}
@@ -109,16 +111,16 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
   const auto gets_past = [&](Keeper keeper) {
     // An exit shuts all gates, so a caller must not wait at one while it is inside another.
     const bool is_exit = keeper == Keeper::kExit;
+    const bool is_inside = entrant.is_inside || is_migrating_past(entrant.caller, keeper);
     switch (stage_in(state, keeper)) {
       case Stage::kOpen:
       case Stage::kUnchanged:
         return true;
       case Stage::kSifting:
-        return entrant.is_inside || entrant.is_in_a_writers_way ||
-               !holds_back(keeper, entrant.caller);
+        return is_inside || entrant.is_in_a_writers_way || !holds_back(keeper, entrant.caller);
       case Stage::kDraining:
         if (is_exit && entrant.has_waited_long) return true;  // An exit cannot try again later.
-        return (is_exit ? entrant.is_changing : entrant.is_inside) || entrant.is_in_a_writers_way;
+        return (is_exit ? entrant.is_changing : is_inside) || entrant.is_in_a_writers_way;
       case Stage::kParking:
         return entrant.may_hold_locks || entrant.is_in_a_writers_way || entrant.may_hold_up_exit;
       case Stage::kHeld:
@@ -128,7 +130,8 @@ bool HeapGate::admits(std::uint64_t state, const Entrant& entrant) const {
     }
     return false;
   };
-  return gets_past(Keeper::kHandover) && gets_past(Keeper::kExit) && gets_past(Keeper::kReadOnly) &&
+  return gets_past(Keeper::kHandover) && gets_past(Keeper::kMigration) &&
+         gets_past(Keeper::kExit) && gets_past(Keeper::kReadOnly) &&
          (gets_past(Keeper::kClose) || &entrant.caller == closer_);
 }
 
@@ -147,8 +150,10 @@ bool HeapGate::try_pass(const Entrant& entrant) {
   ask_exit_to_reopen();
   for (std::uint64_t state = state_; admits(state, entrant);) {
     std::uint64_t next = state + kPassage;
-    if (stage_in(state, Keeper::kHandover) == Stage::kHeld)
-      next = with_stage(next, Keeper::kHandover, Stage::kDraining);
+    for (const Keeper keeper : {Keeper::kHandover, Keeper::kMigration}) {
+      if (stage_in(state, keeper) == Stage::kHeld)
+        next = with_stage(next, keeper, Stage::kDraining);
+    }
     if (stage_in(state, Keeper::kClose) == Stage::kHeld && &entrant.caller != closer_)
       next = with_stage(next, Keeper::kClose, Stage::kDraining);
     if (state_.compare_exchange_weak(state, next)) return true;
@@ -157,7 +162,7 @@ bool HeapGate::try_pass(const Entrant& entrant) {
 }
 
 bool HeapGate::try_pass_to_pin(const Caller& caller) {
-  return try_pass({caller, has_inside(caller), caller.gates() != 0, caller.has_open_change()});
+  return try_pass({caller, has_inside(caller), is_changing(caller), caller.has_open_change()});
 }
 
 // The caller's scope has begun, and it lasts only if this returns.
@@ -170,7 +175,7 @@ void HeapGate::enter_slowly(Caller& caller, bool was_inside) {
     if (!was_inside) caller.leave_gate(bit_);
   };
   step_back();
-  Entrant entrant{caller, was_inside, caller.gates() != 0,
+  Entrant entrant{caller, was_inside, is_changing(caller),
                   caller.has_open_change() || caller.write_pins() > caller.guards_at_rest()};
   while (true) {
     // In this order, so that whoever sees the passage sees the caller inside.
@@ -197,6 +202,7 @@ void HeapGate::note_changed_while_shut(const Caller& caller) noexcept {
   const std::uint64_t state = state_.fetch_add(kPassage);
   // The rule itself: once the gate has drained, the program changes nothing behind it.
   FARHEAP_CHECK(stage_in(state, Keeper::kHandover) != Stage::kHeld &&
+                stage_in(state, Keeper::kMigration) != Stage::kHeld &&
                 (stage_in(state, Keeper::kClose) != Stage::kHeld || &caller == closer_));
   for (std::uint64_t now = state_; stage_in(now, Keeper::kClose) == Stage::kUnchanged;)
     state_.compare_exchange_weak(now, with_stage(now, Keeper::kClose, Stage::kOpen));

@@ -1,5 +1,6 @@
 // The gate through which a program's changes enter a heap. A handover, a close and an exit each
 // shut it, drain it, flush and seal it, so that the last flush covers every call that has returned.
+// A migration shuts and drains it to freeze a root, and then opens it again.
 //
 // A caller enters with its first write pin or `OpenChange`, before it takes any lock that a flush
 // needs. It is then *inside* until its whole call has ended, with the frees that follow. While the
@@ -7,6 +8,7 @@
 // pass, since flushes wait for them. Thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -14,6 +16,7 @@
 #include <vector>
 
 #include "base/spin_lock.hpp"
+#include "farheap/task.hpp"
 #include "runtime/interface/caller.hpp"
 
 namespace farheap::runtime {
@@ -22,7 +25,7 @@ class HeapGate {
  public:
   /// Each has a stage of its own, and a change must get past all of them. The last is sealed from
   /// the start in a published heap.
-  enum class Keeper : std::uint8_t { kHandover, kClose, kExit, kReadOnly };
+  enum class Keeper : std::uint8_t { kHandover, kClose, kMigration, kExit, kReadOnly };
   enum class Stage : std::uint8_t {
     kOpen,
     /// Open again after a close that failed, with no change since.
@@ -78,6 +81,10 @@ class HeapGate {
       note_changed_while_shut(caller);
   }
   bool has_inside(const Caller& caller) const { return caller.is_inside(bit_); }
+  /// Whether that keeper must wait for the caller.
+  bool has_inside(const Caller& caller, Keeper keeper) const {
+    return has_inside(caller) || is_migrating_past(caller, keeper);
+  }
   /// Whether the caller is the closer or a background task.
   [[gnu::cold]] bool lets_caller_tidy_up() const;
   /// Throws what it was sealed with, if it is.
@@ -104,12 +111,18 @@ class HeapGate {
   /// Its own changes get past the close.
   void set_closer(const Caller& closer) { closer_ = &closer; }
   /// For one who has no guard on the heap, and closes it in the midst of a call on another.
-  void leave(Caller& closer) const { closer.leave_gate(bit_); }
+  void leave(Caller& closer) const {
+    closer.leave_gate(bit_);
+    closer.set_kept_gates(closer.kept_gates() & ~kept_bit());
+  }
+  /// Migrations share one stage, so each holds this while it has the gate shut.
+  Mutex& migrations_turn() { return migrations_turn_; }
   void set_exit_hooks(const ExitHooks& hooks) { exit_hooks_ = &hooks; }
   void open_in_child() { state_ = 0; }
 
  private:
   friend class OpenChange;
+  friend class OpenMigration;
 
   /// What a caller was doing before it asked.
   struct Entrant {
@@ -125,13 +138,18 @@ class HeapGate {
     bool may_hold_up_exit = false;
   };
 
+  static constexpr unsigned kKeepers = 5;
   static constexpr unsigned kBitsPerStage = 4;
-  static constexpr std::uint64_t kPassage = std::uint64_t{1} << (4 * kBitsPerStage);
+  static constexpr std::uint64_t kPassage = std::uint64_t{1} << (kKeepers * kBitsPerStage);
 
   static Stage stage_in(std::uint64_t state, Keeper keeper);
   static std::uint64_t with_stage(std::uint64_t state, Keeper keeper, Stage stage);
 
   bool is_open() const { return state_ % kPassage == 0; }
+  Caller::Gates kept_bit() const { return std::min(bit_, Caller::kListedGate); }
+  bool is_migrating_past(const Caller& caller, Keeper keeper) const {
+    return keeper != Keeper::kMigration && (caller.kept_gates() & kept_bit()) != 0;
+  }
   bool admits(std::uint64_t state, const Entrant& entrant) const;
   bool holds_back(Keeper keeper, const Caller& caller) const;
   bool try_pass(const Entrant& entrant);
@@ -148,9 +166,10 @@ class HeapGate {
   std::atomic<const Caller*> closer_{nullptr};
   std::atomic<const ExitHooks*> exit_hooks_{nullptr};
   mutable SpinLock slow_callers_lock_;
-  /// Of a handover, and of a close.
-  std::array<std::vector<const Caller*>, 2> slow_callers_;
-  std::array<std::exception_ptr, 4> refusals_;
+  /// Of a handover, a close and a migration.
+  std::array<std::vector<const Caller*>, 3> slow_callers_;
+  std::array<std::exception_ptr, kKeepers> refusals_;
+  Mutex migrations_turn_;
 };
 
 /// Keeps its caller inside a gate, for a change that takes a lock or that no single pin covers. It
@@ -173,6 +192,25 @@ class OpenChange {
  private:
   HeapGate& gate_;
   Caller& caller_ = Caller::current();
+};
+
+/// Enters as an `OpenChange` does. A handover, a close and an exit then wait until it ends, but
+/// another migration waits only for each of its caller's changes, so that several can run at once.
+class OpenMigration {
+ public:
+  explicit OpenMigration(HeapGate& gate) {
+    const OpenChange entering(gate);
+    caller_.set_kept_gates(caller_.kept_gates() | gate.kept_bit());
+  }
+  OpenMigration(const OpenMigration&) = delete;
+  OpenMigration& operator=(const OpenMigration&) = delete;
+  ~OpenMigration() {
+    if (is_outermost_) caller_.set_kept_gates(0);
+  }
+
+ private:
+  Caller& caller_ = Caller::current();
+  const bool is_outermost_ = caller_.kept_gates() == 0;
 };
 
 }  // namespace farheap::runtime

@@ -60,11 +60,14 @@ class Space {
       throw_closed();
   }
   /// The same before a change to the key, or with none, to the whole. It refuses what is frozen.
-  /// Ask once the write pin or the `OpenChange` is held, since a freeze waits only for those.
+  /// Ask inside the gate, so once the write pin or the `OpenChange` is held, and again after any
+  /// wait outside it.
   void check_writable(std::string_view key = {}) const {
     if (life_ != Life::kOpen) [[unlikely]]
       check_writable_slowly(key);
   }
+  /// Whether `check_writable` would pass any caller.
+  bool takes_writes() const { return life_ == Life::kOpen; }
   bool has_frozen_keys() const { return life_ == Life::kFrozen; }
   /// For state that the space itself owns, where an ordinary handle would make a cycle.
   ObjectSpace unowned_handle() { return ObjectSpace({std::shared_ptr<void>(), this}); }
@@ -233,11 +236,9 @@ class Space {
   /// For a temporary that is empty, and begins a new life.
   virtual void note_temporary_handle(const std::shared_ptr<Space>& handle) = 0;
   /// Between these two, the program's changes to the key throw, or with none, to any key. Those of
-  /// background tasks, and those in an `OwnChanges`, go on.
+  /// background tasks, and those in an `OwnChanges`, go on. Freeze only once the gate has drained.
   void freeze(std::string_view key);
   void thaw(std::string_view key);
-  /// After a freeze: waits for the changes that it was too late to refuse.
-  virtual void await_changes(std::string_view key) = 0;
   /// Once the gate is sealed, or the root has lost its name: makes the program's calls throw, so
   /// that it sees no tidying up.
   virtual void begin_ending() = 0;

@@ -22,8 +22,8 @@ void GateDrain::start() {
 void GateDrain::forget_those_outside() {
   if (!inside_) return;
   std::erase_if(*inside_, [this](const std::shared_ptr<PinTable>& table) {
-    return table->is_background() || !gate_.has_inside(*table) ||
-           AbandonedPins::is_left_by_exit(*table);
+    return table->is_background() || table.get() == migrator_ ||
+           !gate_.has_inside(*table, keeper_) || AbandonedPins::is_left_by_exit(*table);
   });
 }
 
@@ -50,7 +50,7 @@ std::optional<HeapGate::Mark> GateDrain::look() {
 }
 
 ShutGate::ShutGate(HeapGate& gate, HeapGate::Keeper keeper)
-    : gate_(gate), keeper_(keeper), drain_(gate) {
+    : gate_(gate), keeper_(keeper), drain_(gate, keeper) {
   if (keeper == HeapGate::Keeper::kClose) {
     gate.leave(Caller::current());
     gate.set_closer(Caller::current());
@@ -75,7 +75,7 @@ bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall)
     wait_for(kStall, [this] { return try_hold(); });
     if (is_held()) return true;
     if (gives_up()) return false;
-    if (gate_.mark() != before) continue;
+    if (gate_.mark() != before && keeper_ != HeapGate::Keeper::kMigration) continue;
     std::ranges::copy(drain_.slow_callers(), std::back_inserter(held_back));
     gate_.hold_back(keeper_, held_back);
     on_stall();

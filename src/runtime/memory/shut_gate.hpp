@@ -16,7 +16,7 @@ namespace farheap::runtime {
 /// It leaves out the calls that `exit` has cut short, which never end.
 class GateDrain {
  public:
-  explicit GateDrain(const HeapGate& gate) : gate_(gate) {}
+  GateDrain(const HeapGate& gate, HeapGate::Keeper keeper) : gate_(gate), keeper_(keeper) {}
   /// Gives a mark at which nobody was inside, if there has been one. It never waits.
   std::optional<HeapGate::Mark> look();
   /// For after a time in which the gate has let callers in.
@@ -29,19 +29,25 @@ class GateDrain {
   void forget_those_outside();
 
   const HeapGate& gate_;
+  const HeapGate::Keeper keeper_;
+  /// A migration may be one step of a whole call.
+  const Caller* const migrator_ =
+      keeper_ == HeapGate::Keeper::kMigration ? &Caller::current() : nullptr;
   std::optional<HeapGate::Mark> started_at_;
   /// A writer is first seen by its lookup slot, and from before it clears that, by its table.
   std::vector<const ThreadHazards*> looking_up_;
   std::optional<std::vector<std::shared_ptr<PinTable>>> inside_;
 };
 
-/// For a handover or a close. At its end it opens the gate again, unless that is sealed.
+/// For a handover, a close or a migration. At its end it opens the gate again, unless that is
+/// sealed.
 class ShutGate {
  public:
   ShutGate(HeapGate& gate, HeapGate::Keeper keeper);
 
   /// Waits until the gate has drained, and holds it. If those inside stall, they may be waiting for
-  /// one outside. So all others are then let in, until those have left.
+  /// one outside. So all others are then let in, until those have left. The program goes on after a
+  /// migration, so that lets them in beside a long call too.
   bool drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall = [] {});
   /// False once a caller has had to be let in. The gate must then drain again, and a flush follow.
   bool is_held() const { return gate_.stage(keeper_) >= HeapGate::Stage::kHeld; }

@@ -238,8 +238,7 @@ template <bool kWrites>
   if (!PinTable::is_pin(pin)) [[unlikely]]
     return put_off(errand);
   if (kWrites && !space_.is_plain_write(*entry)) [[unlikely]] {
-    const bool is_frozen = space_.has_frozen_keys();
-    if (is_frozen || entry->has(State::kBorrowed)) return give_up_update(errand, pin, is_frozen);
+    if (!space_.takes_writes() || entry->has(State::kBorrowed)) return give_up_update(errand, pin);
     space_.show_to_change_watches(*entry);
   }
   running_ = &errand;
@@ -274,10 +273,9 @@ template <bool kWrites>
   return false;
 }
 
-[[gnu::noinline]] bool Errands::give_up_update(const Errand& errand, std::uint32_t pin,
-                                               bool may_pass) {
+// Its sender makes an ordinary call, which waits for room or says why it is refused.
+[[gnu::noinline]] bool Errands::give_up_update(const Errand& errand, std::uint32_t pin) {
   space_.end_write_in_place(*pins_, pin, false);
-  if (may_pass) return put_off(errand);
   end(errand, VisitStage::kReturned);
   return true;
 }

@@ -85,7 +85,7 @@ class Errands {
   Entry* find_again(Errand& errand, const Turn& turn);
   /// Ends the pin. The visit is put off if what is in its way `may_pass`, and is otherwise
   /// returned.
-  bool give_up_update(const Errand& errand, std::uint32_t pin, bool may_pass);
+  bool give_up_update(const Errand& errand, std::uint32_t pin);
   bool put_off(const Errand& errand);
   VisitStage visit(Errand& errand, Entry& entry, bool writes);
   /// For the one whose visitor has called `exit`.

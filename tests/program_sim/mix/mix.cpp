@@ -15,7 +15,8 @@ namespace {
 bool is_gate_shut() {
   using Gate = runtime::HeapGate;
   const auto heaps = runtime::copy_of_open_heaps();
-  const std::array keepers{Gate::Keeper::kHandover, Gate::Keeper::kClose, Gate::Keeper::kExit};
+  const std::array keepers{Gate::Keeper::kHandover, Gate::Keeper::kClose, Gate::Keeper::kMigration,
+                           Gate::Keeper::kExit};
   return heaps.empty() || std::ranges::any_of(keepers, [&](Gate::Keeper keeper) {
            return heaps.front()->gate().stage(keeper) > Gate::Stage::kUnchanged;
          });
