@@ -138,9 +138,10 @@ TEST_F(MigrationGateTest, APutThatHasWaitedForRoomChecksAgain) {
   RoomHog hog;
   bool has_waited = false;
   const PauseAction waiting("room.needed", [&, caller = std::this_thread::get_id()] {
-    if (std::this_thread::get_id() != caller || std::exchange(has_waited, true)) return;
-    space.freeze({});
+    if (std::this_thread::get_id() != caller) return;
     hog.give_back();
+    const bool is_outside_gate = !gate().has_inside(runtime::Caller::current());
+    if (is_outside_gate && !std::exchange(has_waited, true)) space.freeze({});
   });
   // The object comes into the reserve for misses, from which it must move to be written.
   for (; !has_waited; root.ref(1).evict()) {
