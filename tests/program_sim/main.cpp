@@ -37,7 +37,9 @@ constexpr std::array kFlags{
     Flag{"--disks", &Extras::disks, "Give the servers disks, and cut their power"},
     Flag{"--handovers", &Extras::handovers, "End runs with a handover, in place of a crash"},
     Flag{"--closes", &Extras::closes, "Or with a close, beside running threads"},
-    Flag{"--exits", &Extras::exits, "Or with an exit, beside running threads"}};
+    Flag{"--exits", &Extras::exits, "Or with an exit, beside running threads"},
+    Flag{"--storms", &Extras::storms, "Crowd a dirty budget with threads, beside a silent server"},
+    Flag{"--migrations", &Extras::migrations, "Migrate roots beside their calls"}};
 
 std::string flags_of(Extras extras) {
   std::string flags;

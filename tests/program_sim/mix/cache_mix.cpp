@@ -23,6 +23,12 @@ class CacheMix final : public KeyedMix {
   explicit CacheMix(const MixSetting& setting)
       : KeyedMix(setting, 24),
         cache_(heap().template root<EvictableCache>(setting.name, kCapacityBytes)) {
+    const auto copy = [this](auto& old, auto& fresh) {
+      for (Key key = 0; key < keys(); ++key) {
+        if (const auto value = old.get(key)) fresh.put(key, *value);
+      }
+    };
+    allow_migration<EvictableCache>(setting.name, copy, kCapacityBytes);
     add_step(8, [this] { get(any_key()); });
     add_step(10, [this] { put(any_key(), new_tag()); });
     add_step(3, [this] { erase(any_key()); });

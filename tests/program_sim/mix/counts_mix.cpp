@@ -12,6 +12,7 @@ class CountsMix final : public KeyedMix {
   explicit CountsMix(const MixSetting& setting)
       : KeyedMix(setting, 8), counts_(heap().template root<Map>(setting.name)) {
     static_assert(kAbsent == 0);
+    allow_migration<Map>(setting.name, kCopyEntries);
     add_step(6, [this] { add(any_key(), new_tag()); });
     add_step(6, [this] { increment(any_key()); });
     add_step(4, [this] { get(any_key()); });

@@ -17,6 +17,7 @@ class GroupsMix final : public Mix {
         hashed_(heap().root<HashMap<Slot, std::string>>(setting.name + "/hashed")),
         ordered_(heap().root<OrderedMap<Slot, std::string>>(setting.name + "/ordered")),
         pointers_(heap().root<HashMap<Slot, Ptr<std::string>>>(setting.name + "/pointers")) {
+    allow_migration<decltype(hashed_)>(setting.name + "/hashed", kCopyEntries);
     add_step(8, [this] { write_several(); });
     add_step(8, [this] { exchange(below(kSlots)); });
     add_step(1, [this] { write_and_throw(below(kSlots), new_tag()); });

@@ -16,6 +16,7 @@ class HashMapMix : public KeyedMix {
  public:
   explicit HashMapMix(const MixSetting& setting)
       : KeyedMix(setting, 24), map_(heap().template root<HashMap<Key, V>>(setting.name)) {
+    allow_migration<HashMap<Key, V>>(setting.name, kCopyEntries);
     add_step(8, [this] { get(any_key()); });
     add_step(8, [this] { put(any_key(), new_tag()); });
     add_step(2, [this] { insert(any_key(), new_tag()); });

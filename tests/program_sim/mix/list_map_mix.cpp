@@ -10,6 +10,11 @@ class ListMapMix final : public KeyedMix {
  public:
   explicit ListMapMix(const MixSetting& setting)
       : KeyedMix(setting, 8), lists_(heap().root<ListMap<Key, std::string>>(setting.name)) {
+    allow_migration<decltype(lists_)>(setting.name, [this](const auto& old, auto& fresh) {
+      for (Key key = 0; key < keys(); ++key) {
+        for (const std::string& text : old.get(key)) fresh.push_back(key, text);
+      }
+    });
     add_step(10, [this] { append(any_key(), new_tag()); });
     add_step(6, [this] { get(any_key()); });
     add_step(3, [this] { for_each(any_key()); });

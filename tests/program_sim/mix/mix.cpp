@@ -34,7 +34,9 @@ void require_applied_by(Instant unfrozen, const ProgramModel& model, History& hi
                         Moment call) {
   const Duration next_look = std::min<Duration>(Machine::get().threads.time_until(unfrozen), 500us);
   Machine::get().host()->after(next_look, [=, &model, &history] {
-    const Instant due = model.run.is_ending() && is_gate_shut() ? soon() : unfrozen;
+    const Instant due = (model.run.is_ending() || model.migration.is_running()) && is_gate_shut()
+                            ? soon()
+                            : unfrozen;
     if (Machine::get().threads.unfrozen_now() >= due) return history.note_applied(call);
     require_applied_by(due, model, history, call);
   });
@@ -103,6 +105,26 @@ void Mix::step() {
   ++steps_running_;
   model_.world().pick(steps_)();
   --steps_running_;
+}
+
+bool Mix::try_migrate() {
+  if (!migrate_) return false;
+  const auto linger_or_give_up = [this] {
+    linger();
+    if (one_in(4)) throw GivenUp{};  // NOLINT(*-exception-baseclass)
+  };
+  model_.world().trace("{} is migrated on thread {}", name_, Threads::self()->number);
+  bool is_migrated = false;
+  attempt("migrate", [&] {
+    try {
+      Machine::get().threads.note_call();
+      is_migrated = migrate_(new_tag(), linger_or_give_up);
+      require(is_migrated, "a migration to a new version did nothing");
+    } catch (const GivenUp&) {  // NOLINT(bugprone-empty-catch): the old root goes on.
+    }
+  });
+  model_.world().trace("{} has {} root", name_, is_migrated ? "a new" : "its old");
+  return is_migrated;
 }
 
 bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> make, Timing timing) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "farheap/heap.hpp"
+#include "farheap/migrate.hpp"
 #include "program_sim/model/model.hpp"
 
 namespace farheap::sim {
@@ -37,6 +38,8 @@ class Mix {
   bool try_check_restart(bool may_skip);
   /// Takes one step, chosen at random. Any number of threads and tasks may be in here.
   void step();
+  /// Migrates a root to its own type, beside any steps. If it returns true, its handles have ended.
+  bool try_migrate();
 
  protected:
   using Result = ProgramModel::Result;
@@ -67,6 +70,21 @@ class Mix {
   void add_step(std::uint64_t weight, std::function<void()> step);
   /// For calls that are not atomic. It waits for the container's other steps, and they for it.
   void add_lone_step(std::uint64_t weight, std::function<void()> step);
+
+  /// Lets `try_migrate` migrate this root. `copy` fills the new one from the old one.
+  template <class Root>
+  void allow_migration(std::string root, auto copy, auto... arguments) {
+    migrate_ = [=, this](std::uint64_t version, FunctionRef<void()> afterwards) {
+      const auto convert = [&](Root& old, Root& fresh) {
+        copy(old, fresh);
+        afterwards();
+      };
+      return migrate_root<Root, Root>(heap_, root, version, convert, arguments...);
+    };
+  }
+  static constexpr auto kCopyEntries = [](const auto& old, auto& fresh) {
+    for (const auto& [key, value] : old) fresh.put(key, value);
+  };
 
   /// Makes an atomic call, and checks its answer. False if it threw, and so changed nothing.
   bool call(const std::string& what, Effect effect, FunctionRef<Answer()> make,
@@ -103,6 +121,7 @@ class Mix {
   bool is_narrow_;
   History& history_;
   std::vector<std::function<void()>> steps_;
+  std::function<bool(std::uint64_t version, FunctionRef<void()> afterwards)> migrate_;
   std::size_t steps_running_ = 0;
   bool is_reserved_ = false;
 };

@@ -9,6 +9,7 @@ class OrderedMapMix final : public KeyedMix {
   explicit OrderedMapMix(const MixSetting& setting)
       : KeyedMix(setting, 96),
         map_(heap().root<OrderedMap<std::string, std::string>>(setting.name)) {
+    allow_migration<decltype(map_)>(setting.name, kCopyEntries);
     add_step(6, [this] { get(any_key()); });
     add_step(8, [this] { put(any_key(), new_tag()); });
     add_step(2, [this] { insert(any_key(), new_tag()); });

@@ -24,6 +24,7 @@ class OwnersMix final : public KeyedMix {
       : KeyedMix(setting, 8),
         map_(heap().root<HashMap<Key, Holder>>(setting.name + "/map")),
         queue_(heap().root<Queue<Holder>>(setting.name + "/queue")) {
+    allow_migration<decltype(map_)>(setting.name + "/map", kCopyEntries);
     add_step(5, [this] { read(any_key()); });
     add_step(6, [this] { put(any_key(), new_tag()); });
     add_step(2, [this] { erase(any_key()); });

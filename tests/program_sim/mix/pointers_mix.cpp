@@ -11,6 +11,7 @@ class PointersMix final : public KeyedMix {
  public:
   explicit PointersMix(const MixSetting& setting)
       : KeyedMix(setting, 12), map_(heap().root<HashMap<Key, Pointer>>(setting.name)) {
+    allow_migration<decltype(map_)>(setting.name, kCopyEntries);
     add_step(6, [this] { read(any_key()); });
     add_step(8, [this] { replace(any_key(), new_tag()); });
     add_step(3, [this] { erase(any_key()); });

@@ -18,6 +18,8 @@ class SequenceMix : public Mix {
 
   explicit SequenceMix(const MixSetting& setting)
       : Mix(setting, {kOrigin}), sequence_(heap().template root<Sequence>(setting.name)) {
+    allow_migration<Sequence>(setting.name,
+                              [this](const Sequence& old, Sequence& fresh) { copy(old, fresh); });
     add_step(10,
              [this] { size_of(likely_state()) < longest() ? push_back(new_tag()) : pop_any(); });
     add_step(5, [this] { pop_back(); });
@@ -76,6 +78,15 @@ class SequenceMix : public Mix {
   }
 
  private:
+  void copy(const Sequence& old, Sequence& fresh) {
+    if constexpr (requires { old.at(0); }) {
+      if (one_in(2)) {  // Unlike a scan, these reads do not wait for a sort.
+        for (std::uint64_t at = 0; at < old.size(); ++at) fresh.push_back(T(old.at(at)));
+        return;
+      }
+    }
+    for (const T& value : old.scan()) fresh.push_back(value);
+  }
   void check_empty() {
     call(
         "empty", [](State& state) -> Answer { return size_of(state) == 0; },

@@ -10,6 +10,9 @@ class SetMix final : public KeyedMix {
  public:
   explicit SetMix(const MixSetting& setting)
       : KeyedMix(setting, 24), set_(heap().template root<Set>(setting.name)) {
+    allow_migration<Set>(setting.name, [](const Set& old, Set& fresh) {
+      for (const Key key : old) fresh.put(key);
+    });
     add_keyed_step("contains", looks_for, [this](Key key) { return set_.contains(key); });
     add_keyed_step("erase", erases, [this](Key key) { return set_.erase(key); });
     add_keyed_step(

@@ -38,6 +38,10 @@ std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& 
                            absl::StrContains(error.what(), "not open");
   if (is_a<HandedOver>(error) && run.is_asked_for_heap) return Result::kRefused;
   if (is_a<UsageError>(error) && says_closed && run.is_closing) return Result::kRefused;
+  const bool says_migrated =
+      absl::StrContains(error.what(), "migrate_root") || absl::StrContains(error.what(), "removed");
+  if (is_a<UsageError>(error) && says_migrated && migration.was_in_force_since(began))
+    return Result::kRefused;
   if (is_a<UnseenFailure>(error) && dropped_call.was_in_force_since(began))
     return Result::kReported;
   if (is_a<PoolFull>(error) && full_pool.was_in_force_since(began)) return Result::kFailed;

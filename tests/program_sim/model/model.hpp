@@ -85,6 +85,8 @@ class ProgramModel {
   Cause full_pool{world_, kAftermath};
   Cause handover{world_, kAftermath};
   Cause dropped_call{world_, 0s};
+  /// It lasts until the old root's handles have gone.
+  Cause migration{world_, 0s};
   /// Otherwise no fault outlasts it.
   bool has_short_timeout = false;
   Run run;

@@ -22,6 +22,14 @@ void Faults::strike_soon() {
   });
 }
 
+void Faults::silence_one_server(Duration length) {
+  const Shield in_pool;
+  const std::size_t index = world_.below(pool_.servers.size());
+  if (world_.one_in(2)) return pause(pool_.servers[index].get(), length);
+  block(machine_.host()->address(), server_address(index), length);
+  block(server_address(index), machine_.host()->address(), length);
+}
+
 std::function<void()> Faults::crash() {
   return machine_.host()->guarded([this] {
     world_.trace("FAULT: the program crashes");

@@ -18,6 +18,8 @@ class Faults {
 
   /// Starts one in a moment, so that it falls within the call that is about to be made.
   void strike_soon();
+  /// Cuts one server off from the program, or pauses it, at once.
+  void silence_one_server(Duration length);
   /// Crashes this run of the program, at a message or between two of its steps.
   void crash_soon();
   void crash_after(Duration delay);

@@ -9,6 +9,7 @@
 
 #include "farheap/hash_map.hpp"
 #include "farheap/task.hpp"
+#include "program_sim/run/storm.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/pending.hpp"
 
@@ -38,12 +39,15 @@ void Program::persist(const std::string& what, FunctionRef<void()> calls) {
   while (!model_.attempt(what, unless_in_use) || !is_done) ProgramModel::rest(50ms);
 }
 
+std::unique_ptr<Mix> Program::make_mix(const std::string& name) {
+  return Mix::makers().at(name)({model_, *heap_, name, plan_.races});
+}
+
 void Program::open(bool reads_all) {
   persist("open", [&] { heap_ = Heap::open("heap", options_); });
   world_.trace("the heap is open");
   for (const std::string& name : plan_.mixes) {
-    persist("open " + name,
-            [&] { mixes_.push_back(Mix::makers().at(name)({model_, *heap_, name, plan_.races})); });
+    persist("open " + name, [&] { mixes_.push_back(make_mix(name)); });
     while (!mixes_.back()->try_check_restart(!reads_all && world_.one_in(2)))
       ProgramModel::rest(50ms);
   }
@@ -83,6 +87,7 @@ void Program::work(std::uint64_t steps, std::optional<std::uint64_t> crash_at_st
   if (plan_.fills_pool && world_.one_in(2)) fill_or_empty_pool();
   std::vector<std::thread> threads(plan_.races ? 2 + world_.below(2) : 1 + world_.below(4));
   for (std::thread& thread : threads) thread = std::thread([this] { work_on_thread(); });
+  if (plan_.has_storms) threads.emplace_back([this] { raise_storm(); });
   if (crash_at_step && !plan_.endings.empty()) end_beside_threads();
   for (std::thread& thread : threads) thread.join();
   close();  // If the heap has gone, this saves nothing, and yet every call that returned must last.
@@ -112,6 +117,7 @@ void Program::work_on_thread() {
 
 void Program::take_steps() {
   const InLibrary as_model(false);
+  ProgramModel::await([this] { return !is_storm_gathering_; });
   while (steps_left_ != 0) {
     if (--steps_left_ == crash_at_step_ && plan_.endings.empty()) crash();
     if (chance(plan_.fault_odds)) faults_.strike_soon();
@@ -120,12 +126,49 @@ void Program::take_steps() {
     } else if (chance(plan_.pressure_odds) && !std::exchange(is_pressing_, true)) {
       plan_.fills_pool ? fill_or_empty_pool() : press_on_budget();
       is_pressing_ = false;
+    } else if (chance(plan_.migration_odds) && !std::exchange(is_migrating_, true)) {
+      migrate();
+      is_migrating_ = false;
     } else {
-      world_.pick(mixes_)->step();
+      step_in_any_mix();
     }
     if (longest_rest_ != 0us) ProgramModel::rest(world_.up_to(longest_rest_));
     ProgramModel::await([this] { return !is_quiet_; });
   }
+}
+
+void Program::step_in_any_mix() {
+  ProgramModel::await([this] { return !is_reopening_; });
+  ++steps_in_mixes_;
+  world_.pick(mixes_)->step();
+  --steps_in_mixes_;
+}
+
+void Program::raise_storm() {
+  const InLibrary as_model(false);
+  Storm storm(model_, faults_, *heap_, plan_.budget_bytes);
+  const bool has_gathered = storm.try_gather();
+  is_storm_gathering_ = false;
+  if (has_gathered) storm.rage();
+}
+
+// The root keeps its elements, so its history goes on. Calls on the old handles are refused, until
+// the mix has been made again with new ones.
+void Program::migrate() {
+  const std::size_t index = world_.below(mixes_.size());
+  model_.migration.begin();
+  if (mixes_[index]->try_migrate()) {
+    ProgramModel::rest(world_.up_to(1ms));
+    is_reopening_ = true;
+    ProgramModel::await([this] { return steps_in_mixes_ == 0; });
+    const auto reopen = [&] { mixes_[index] = make_mix(plan_.mixes[index]); };
+    bool is_open = false;
+    while (!(is_open = model_.attempt("open again", reopen)) && !model_.run.is_ending())
+      ProgramModel::rest(50ms);
+    is_reopening_ = false;
+    if (!is_open) return;
+  }
+  model_.migration.end();
 }
 
 void Program::flush() {

@@ -23,7 +23,9 @@ struct Plan {
   std::uint64_t flush_odds = 0;
   std::uint64_t fault_odds = 0;
   std::uint64_t pressure_odds = 0;
+  std::uint64_t migration_odds = 0;
   bool fills_pool = false;
+  bool has_storms = false;
   /// Several threads make a few kinds of call on a few elements, and do not rest.
   bool races = false;
   /// How a run may be cut short. With none, it crashes.
@@ -41,12 +43,16 @@ class Program {
 
  private:
   void persist(const std::string& what, FunctionRef<void()> calls);
+  std::unique_ptr<Mix> make_mix(const std::string& name);
   void open(bool reads_all);
   void close();
   void close_heap();
   void work_on_thread();
   void take_steps();
   bool chance(std::uint64_t odds) { return odds != 0 && world_.one_in(odds); }
+  void step_in_any_mix();
+  void raise_storm();
+  void migrate();
   void flush();
   void crash();
   void end_beside_threads();
@@ -68,8 +74,13 @@ class Program {
   std::uint64_t steps_left_ = 0;
   std::optional<std::uint64_t> crash_at_step_;
   Duration longest_rest_ = plan_.races ? 0us : world_.pick<Duration>({0us, 0us, 100us, 2ms});
+  std::size_t steps_in_mixes_ = 0;
   bool is_pressing_ = false;
-  bool is_quiet_ = false;  // No step starts meanwhile.
+  /// The other threads' steps wait for it, or they would all be over before it is filled.
+  bool is_storm_gathering_ = plan_.has_storms;
+  bool is_migrating_ = false;
+  bool is_reopening_ = false;  // No step of a mix starts meanwhile.
+  bool is_quiet_ = false;      // No step starts meanwhile.
 };
 
 }  // namespace farheap::sim

@@ -65,10 +65,13 @@ void run_programs(Machine& machine, const char* only_mix, Extras extras) {
   World& world = machine.world;
   ProgramModel model(world);
   Plan plan = choose_plan(world, only_mix);
-  while (extras.disks && plan.fault_odds == 0) plan = choose_plan(world, only_mix);
+  while ((extras.disks && plan.fault_odds == 0) || (extras.storms && plan.fills_pool))
+    plan = choose_plan(world, only_mix);
   if (extras.handovers) plan.endings.push_back(Ending::kHandover);
   if (extras.closes) plan.endings.push_back(Ending::kClose);
   if (extras.exits) plan.endings.push_back(Ending::kExit);
+  plan.has_storms = extras.storms;
+  if (extras.migrations) plan.migration_odds = world.pick<std::uint64_t>({10, 40});
   world.trace("mixes {}{}", plan.mixes, plan.races ? ", racing" : "");
   {
     const Shield in_pool;
@@ -91,12 +94,14 @@ void run_programs(Machine& machine, const char* only_mix, Extras extras) {
     ++runs_ended;
     if (const auto status = machine.exit_status()) model.note_exit(*status);
     model.dropped_call.end_all();
+    model.migration.end_all();
     model.run = {};
     model.may_have_leaked |= faults.has_blacked_out();
     if (!world.violations().empty()) model.fail("in the pool: " + world.violations().front());
   };
 
-  const Runs shape = plan.races ? Runs{2, 600} : world.pick<Runs>({{12, 40}, {4, 160}});
+  Runs shape = plan.races ? Runs{2, 600} : world.pick<Runs>({{12, 40}, {4, 160}});
+  if (plan.has_storms) shape.most = 2;
   for (std::uint64_t runs = 1 + world.below(shape.most); runs != 0; --runs) {
     const std::uint64_t steps = (shape.mean_steps / 2) + world.below(shape.mean_steps);
     std::optional<std::uint64_t> crash_at_step;

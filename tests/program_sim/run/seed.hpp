@@ -12,6 +12,10 @@ struct Extras {
   bool handovers = false;
   bool closes = false;
   bool exits = false;
+  /// Each run has a `Storm`.
+  bool storms = false;
+  /// Roots are migrated beside their calls.
+  bool migrations = false;
 };
 
 /// Prints the history, and ends the process with status 0 if it broke no promise. Unless `only_mix`
