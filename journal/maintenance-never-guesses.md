@@ -39,7 +39,7 @@ A migration is atomic only if the old root stays whole.
 | Refuse in the space | Chosen. It covers every handle, and containers that programs build. |
 
 A write already tests whether its space is open, so frozen is one more value of that byte, and a write to a local object has no new test. Sequences, lists and caches change local state first, so they ask
-as they begin, and a flush closes their fast paths. Reads that recover a container or take write pins pass, through `OwnChanges`.
+as they begin, and a flush closes their fast paths. Reads that recover a container or take write pins pass, through `OwnChanges`. Since 0.8 the freeze comes [behind the gate](a-migration-uses-the-gate.md).
 
 Nothing lists the objects that the old root points to, so if its type has plain pointers, every plain free in the heap throws meanwhile.
 

@@ -44,7 +44,7 @@ void ChunkedSequence::rearrange(std::optional<ItemRange> part,
   using containers::RangeLeases;
   const WholeCall whole;
   {
-    const runtime::OpenChange before_any_lock(unwrap(space()).gate());
+    const runtime::OpenWrite before_any_lock(unwrap(space()));
   }
   const auto alone = containers::lock_with_deadline(space(), rearranging_mutex_);
   constexpr ItemRange kEverything{0, UINT64_MAX};
