@@ -22,7 +22,7 @@ Json announce_and_accept(const Access& access, const Json& id) {
     fmt::print(stderr,
                "Taking these shards on trust, though no other copy shows them to be recent: {}.\n"
                "They may give old values if a disk has lost its last writes unnoticed. If one is "
-               "known to be old, the heap is sealed.\n",
+               "known to be old, or the heap is frozen, the heap is sealed.\n",
                fmt::join(shards, ", "));
     for (const std::uint32_t shard : shards) arguments["announced"].push_back(shard);
   }
@@ -35,8 +35,8 @@ int accept_loss(const Access& access, const HeapName& name) {
   if (printed_as_json(access, heap)) return kExitOk;
   if (heap.value("sealed", false)) {
     fmt::print(
-        "Heap {0} is sealed, and will not open again: a disk came back old, so it may lack saved "
-        "writes.\n`farheap heap clone {0} NEW_NAME` or `farheap heap export` gives what is left.\n",
+        "Heap {0} is sealed, and will not open again, since it may lack saved writes.\n`farheap "
+        "heap clone {0} NEW_NAME` or `farheap heap export` gives what is left.\n",
         text_of(heap["name"]));
   }
   if (heap["lost_shards"] == 0) {

@@ -19,7 +19,9 @@ struct Original {
       : tenant(about["tenant"]),
         heap{.name = get_name(about, "name"),
              .heap = std::stoull(about["id"].get<std::string>(), nullptr, 16)},
-        footprint_bytes(about["used_bytes"].get<std::uint64_t>() / 2) {}
+        footprint_bytes(about["used_bytes"].get<std::uint64_t>() / 2) {
+    require_one_history(about);
+  }
 
   std::string tenant;
   protocol::FindHeap heap;

@@ -23,6 +23,7 @@ constexpr int kComparisonTries = 3;
 std::string state_of(const Json& heap) {
   if (const Json dispute = heap.value("dispute", Json()); !dispute.is_null())
     return text_of(dispute);
+  if (heap.value("frozen", false)) return "FROZEN";
   if (heap["lost_shards"] > 0) return "DATA LOST";
   if (heap.value("sealed", false)) return "SEALED";
   if (heap.value("offline_shards", 0) > 0) return "offline";
@@ -112,6 +113,7 @@ int remove_heap(const Access& access, const HeapName& name, bool force) {
 
 int verify_heap(const Access& access, const HeapName& name) {
   const Json heap = call(access, "heap.show", heap_by_name(name));
+  require_one_history(heap);
   Json arguments = heap_by_id(heap["id"]);
   std::array<std::size_t, 3> counts{};
   std::uint64_t objects = 0;

@@ -58,6 +58,17 @@ Json look_up_heap(const Access& access, const HeapName& name) {
   return call(access, "heap.show", arguments);
 }
 
+void require_one_history(const Json& heap) {
+  if (!heap.value("dispute", Json()).is_null()) {
+    throw Unavailable(fmt::format("heap {0} is disputed ({1}); run `farheap heap adopt {0}` first",
+                                  text_of(heap["id"]), text_of(heap["dispute"])));
+  }
+  if (heap.value("frozen", false)) {
+    throw Unavailable(fmt::format("heap {} is frozen, until the servers that are missing return",
+                                  text_of(heap["id"])));
+  }
+}
+
 Json heap_by_id(const Json& id) { return {{"id", id}}; }
 
 bool printed_as_json(const Access& access, const Json& answer) {

@@ -28,6 +28,8 @@ Json heap_by_name(const HeapName& name);
 // that changes something looks the name up once, and then goes by the ID.
 /// What `heap.show` says, once the servers have vouched for it.
 Json look_up_heap(const Access& access, const HeapName& name);
+/// Throws `Unavailable` for a heap that is disputed or frozen.
+void require_one_history(const Json& heap);
 /// The arguments that mean this heap and no other.
 Json heap_by_id(const Json& id);
 

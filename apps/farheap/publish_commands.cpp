@@ -13,8 +13,7 @@ int publish_heap(const Access& access, const HeapName& name, const std::string& 
   if (heap.contains("version"))
     throw InvalidArgument(fmt::format("heap {} is published already", text_of(heap["name"])));
   TenantAccess tenant(access, heap["tenant"]);
-  const std::uint64_t version = tenant.open(get_name(heap, "name"), /*create=*/false)
-                                    .publish(public_name, {.read_width = read_width});
+  const std::uint64_t version = tenant.open(heap).publish(public_name, {.read_width = read_width});
   if (!printed_as_json(access, {{"id", heap["id"]}, {"version", version}}))
     fmt::print("Published heap {} as {}@{}.\n", text_of(heap["name"]), public_name, version);
   return kExitOk;

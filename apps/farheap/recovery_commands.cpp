@@ -36,8 +36,10 @@ void print_survey(const Json& survey) {
 void print_outcome(const Json& survey) {
   if (survey["lost_records"] == true)
     fmt::print("Some records are lost. A heap that no server holds will open as a new one.\n");
-  print_heaps("Heaps that wait for missing servers, or `farheap heap accept-loss`",
-              survey["outdated"]);
+  print_heaps(
+      "Heaps that are frozen until missing servers return, or `farheap heap accept-loss` seals "
+      "them",
+      survey["outdated"]);
   print_heaps("Heaps that wait for `farheap heap adopt` or `farheap heap remove`",
               survey["disputed"]);
 }
@@ -71,6 +73,11 @@ int adopt_heap(const Access& access, const HeapName& name, const AdoptionOptions
   if (!printed_as_json(access, heap)) {
     fmt::print("Heap {} {}.\n", text_of(heap["name"]),
                is_disputed ? "is adopted" : "is in the pool already, and has not changed");
+    if (heap.value("frozen", false)) {
+      fmt::print(
+          "It is frozen until its missing servers return, or `farheap heap accept-loss` seals "
+          "it.\n");
+    }
   }
   return kExitOk;
 }

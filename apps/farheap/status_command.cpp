@@ -24,6 +24,12 @@ std::string health_of(const Json& status) {
   if (const Json reason = status.value("standstill", Json()); !reason.is_null()) {
     return "WAITING: " + text_of(reason);
   }
+  if (const int frozen = status.value("frozen_heaps", 0); frozen > 0) {
+    return fmt::format(
+        "FROZEN: {} heaps wait for servers that `pool recover` did not hear, and are not repaired; "
+        "if those cannot return, run `farheap heap accept-loss` and clone what is left",
+        frozen);
+  }
   if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
   if (const int offline = status.value("offline_shards", 0); offline > 0) {
     return fmt::format(
@@ -42,6 +48,8 @@ std::string health_of(const Json& status) {
     return fmt::format("DEGRADED: {} shards have fewer than two usable copies",
                        text_of(status["degraded_shards"]));
   }
+  if (const int disputed = status.value("disputed_heaps", 0); disputed > 0)
+    return fmt::format("DISPUTED: {} heaps do not open, and are not repaired", disputed);
   if (const int together = status.value("shards_in_one_domain", 0); together > 0) {
     return fmt::format(
         "DEGRADED: {} shards have both copies in one failure domain, until another has room",

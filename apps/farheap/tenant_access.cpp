@@ -8,6 +8,7 @@
 
 #include "base/system_error.hpp"
 #include "base/units.hpp"
+#include "farheap/errors.hpp"
 
 namespace farheap::cli {
 namespace {
@@ -29,6 +30,17 @@ TenantAccess::TenantAccess(const Access& access, const std::string& tenant)
               .runtime = Runtime({.budget_bytes = budget})};
   options_.timeout = std::max<Milliseconds>(
       options_.timeout, std::chrono::ceil<std::chrono::milliseconds>(access.timeout));
+}
+
+Heap TenantAccess::open(const Json& about) {
+  require_one_history(about);
+  HeapOptions options = options_;
+  options.create = false;
+  Heap heap = Heap::open(get_name(about, "name"), options);
+  if (fmt::format("{:016x}", inside(heap).id()) == about["id"].get<std::string>()) return heap;
+  heap.close();
+  throw NotFound(fmt::format("heap {} is no longer named {}, and another heap is",
+                             text_of(about["id"]), text_of(about["name"])));
 }
 
 }  // namespace farheap::cli

@@ -15,10 +15,8 @@ class TenantAccess {
  public:
   TenantAccess(const Access& access, const std::string& tenant);
 
-  Heap open(const std::string& name, bool create) {
-    options_.create = create;
-    return Heap::open(name, options_);
-  }
+  /// Opens the heap that `heap.show` has described. Throws if its name has passed to another.
+  Heap open(const Json& about);
   const HeapOptions& options() const { return options_; }
 
  private:

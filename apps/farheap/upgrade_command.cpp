@@ -16,7 +16,7 @@ void upgrade_heap(TenantAccess& tenant, const Json& about) {
   if (has_connected_owner(about)) {
     throw HeapInUse(fmt::format("it is open in {}", text_of(about["owner"])));
   }
-  Heap heap = tenant.open(get_name(about, "name"), /*create=*/false);
+  Heap heap = tenant.open(about);
   inside(heap).catalog().make_missing_copies();
   heap.close();
 }

@@ -186,8 +186,19 @@ Server* Leader::holder_of(const Heap& heap, ServerId id) {
                                                                                   : nullptr;
 }
 
+void Leader::note_owners_record(const std::string& tenant, const protocol::Ownership& owner) {
+  const Heap* heap = pool_.catalog.find(owner.heap);
+  const bool is_disputed = pool_.disputed.contains(owner.heap);
+  if (heap == nullptr && !is_disputed) return;
+  if (pool_.catalog_checked && !is_disputed && !pool_.frozen.contains(owner.heap)) return;
+  const HeapRecord& record = heap != nullptr ? heap->record : pool_.disputed.newest(owner.heap);
+  protocol::Ownership& shown = pool_.owners_records[owner.heap];
+  if (record.tenant == tenant && owner.owner_epoch >= shown.owner_epoch) shown = owner;
+}
+
 template <class Request>
 Heap* Leader::owned(LinkId link, const std::string& tenant, const Request& request) {
+  note_owners_record(tenant, request.owner);
   if (follows_lost_record(pool_, tenant, request.owner)) {
     fence_lost_owner(pool_, link, tenant, request.owner, request.request);
     return nullptr;

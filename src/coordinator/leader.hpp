@@ -48,6 +48,7 @@ class Leader {
   void review_adopted_heaps();
   void store_lifeline(LinkId link, const std::string& tenant, Heap& heap,
                       const protocol::Watch& request);
+  void note_owners_record(const std::string& tenant, const protocol::Ownership& owner);
   void attach_owner(Heap& heap, LinkId link);
   /// Answers the request itself, and returns null, unless the caller owns the heap.
   template <class Request>

@@ -196,7 +196,14 @@ Lineage lineage_of(const HeapRecord& offered, const HeapRecord& held) {
     return lineage_of(offered.epoch, offered.id, held);
   }
   const bool descends = lineage_of(held.epoch, held.id, offered) == Lineage::kAncestor;
-  return descends ? Lineage::kDescendant : Lineage::kFork;
+  // Where the ancestry cannot say, a record that goes back to an earlier owner is no successor.
+  const bool goes_back =
+      !offered.removed && !lists_ancestor(offered, held) && offered.owner_epoch < held.owner_epoch;
+  return descends && !goes_back ? Lineage::kDescendant : Lineage::kFork;
+}
+
+bool lists_ancestor(const HeapRecord& record, const HeapRecord& earlier) {
+  return std::ranges::count(record.ancestors, earlier.id) > 0;
 }
 
 }  // namespace farheap::protocol

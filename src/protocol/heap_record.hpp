@@ -160,4 +160,7 @@ Lineage lineage_of(Epoch epoch, RecordId id, const HeapRecord& held);
 /// What `offered` is to `held`. A node replaces its record only with a descendant.
 Lineage lineage_of(const HeapRecord& offered, const HeapRecord& held);
 
+/// Whether `record` is proven to descend from `earlier`.
+bool lists_ancestor(const HeapRecord& record, const HeapRecord& earlier);
+
 }  // namespace farheap::protocol

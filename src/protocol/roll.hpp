@@ -28,6 +28,8 @@ struct Roll {
     kDomainLimit = 12,     // The most that the pool may hold, so that it can lose a failure domain.
     kDown = 32,            // So many of the servers, the last ones, are not up.
     kTwoDomainLimit = 38,  // The most that it may hold, so that a repair keeps copies apart.
+    kNoSleepers = 48,      // Each frozen heap waits for its own servers alone.
+    kQuotasAfter = 50,  // A recovery missed any quota that was set after the roll of this number.
   };
 
   /// Bytes that are spread over notes: one has their size, and the even keys from `first` on have
@@ -41,7 +43,7 @@ struct Roll {
   static constexpr Attachment kPool{16, std::uint64_t{1} << 44};
   static constexpr Attachment kForgotten{18, std::uint64_t{1} << 48};
   static constexpr Attachment kDarkDomains{22, std::uint64_t{1} << 54};
-  static constexpr Attachment kOutdatedHeaps{30, std::uint64_t{1} << 58};
+  static constexpr Attachment kFrozenHeaps{30, std::uint64_t{1} << 58};
   static constexpr Attachment kTakeovers{34, std::uint64_t{1} << 60};
   static constexpr Attachment kBriefedRuns{44, std::uint64_t{1} << 62};
   static constexpr Attachment kLeftovers{46, std::uint64_t{1} << 63};

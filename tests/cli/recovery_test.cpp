@@ -92,8 +92,34 @@ TEST_F(PoolRecovery, GivesUpDisksOnlyByForceAndTheirHeapIsAdoptedWhenTheyReturn)
   ASSERT_TRUE(
       eventually([&] { return farheap({"status", "--json"}).json()["disputed_heaps"] == 1; }));
   EXPECT_THAT(farheap({"heap", "list"}).output, HasSubstr("orphan"));
+  EXPECT_NE(farheap({"status"}).status, 0);
   EXPECT_THAT(farheap({"heap", "adopt", "test"}).output, HasSubstr("is adopted"));
   expect_filled(100);
+}
+
+TEST_F(PoolRecovery, NoCommandTakesAnOrphansNamesakeForIt) {
+  const std::string orphan = farheap({"heap", "list", "--json"}).json()[0]["id"];
+  stop_control_plane();
+  std::filesystem::remove_all(pool().etcd_data(0));
+  for (const std::size_t server : {0, 1}) pool().kill(NodeKind::kServer, server);
+  start_control_plane();
+  pool().add_server();
+  pool().add_server();
+  pool().wait_until([](const auto& now) { return now.awaits_recovery && now.servers.size() == 4; });
+  ASSERT_EQ(farheap({"pool", "recover", "--force"}).status, 0);
+  fill(50);
+  close_heap();
+  for (const std::size_t server : {0, 1}) pool().restart(NodeKind::kServer, server);
+  ASSERT_TRUE(
+      eventually([&] { return farheap({"status", "--json"}).json()["disputed_heaps"] == 1; }));
+
+  for (const Outcome& refused :
+       {farheap({"heap", "publish", orphan, "report"}), farheap({"heap", "upgrade", orphan}),
+        farheap({"verify", orphan})}) {
+    EXPECT_NE(refused.status, 0);
+    EXPECT_THAT(refused.output, HasSubstr("is disputed"));
+  }
+  expect_filled(50);
 }
 
 }  // namespace

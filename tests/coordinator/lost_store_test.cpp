@@ -218,7 +218,7 @@ class MissedRemoval : public LostStore {
     EXPECT_EQ(status().heaps, 0U);
     EXPECT_THAT(insist(OpenHeap{.name = "a", .token = 9}).message,
                 ::testing::HasSubstr("heap remove"));
-    EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}}).verdict, Verdict::kOk);
+    EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}, {"force", true}}).verdict, Verdict::kOk);
     EXPECT_TRUE(stays_removed());
   }
 
@@ -272,7 +272,7 @@ TEST_F(LostStore, ARemovalStandsUnderAStandbyThatNeverHeardTheSleeper) {
   run_for(5s);
   EXPECT_EQ(status().heaps, 0U);
   EXPECT_EQ(insist(OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
-  EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}}).verdict, Verdict::kOk);
+  EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}, {"force", true}}).verdict, Verdict::kOk);
   EXPECT_TRUE(record(heap).removed);
   EXPECT_EQ(server(1).used_bytes(sizes), 0);
 }

@@ -57,7 +57,7 @@ class OldRemoval : public ModelPool {
     EXPECT_EQ(insist(protocol::OpenHeap{.name = "a", .token = 9}).verdict, Verdict::kRetry);
     EXPECT_THAT(insist_on("heap.adopt", {{"heap", "a"}}).body, ::testing::HasSubstr("dropped it"));
     EXPECT_FALSE(server(1).records.at(heap).removed);
-    EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}}).verdict, Verdict::kOk);
+    EXPECT_EQ(insist_on("heap.remove", {{"heap", "a"}, {"force", true}}).verdict, Verdict::kOk);
     EXPECT_EQ(look_up(), Verdict::kNotFound);
     EXPECT_TRUE(server(1).records.at(heap).removed);
   }
@@ -190,7 +190,8 @@ TEST_F(OldRemoval, LeavesALivingNamesakeAlone) {
       insist(protocol::OpenHeap{.name = "a", .take_over = true, .token = 9}).record.value().heap,
       namesake);
   EXPECT_EQ(insist_on("heap.adopt", {{"heap", hex_id(heap)}}).verdict, Verdict::kInUse);
-  EXPECT_EQ(insist_on("heap.remove", {{"heap", hex_id(heap)}}).verdict, Verdict::kOk);
+  EXPECT_EQ(insist_on("heap.remove", {{"heap", hex_id(heap)}, {"force", true}}).verdict,
+            Verdict::kOk);
   EXPECT_FALSE(record(namesake).removed);
 }
 

@@ -205,6 +205,8 @@ TEST_F(TwoPools, NoHeapIsMadeAgainWhileAServerFromBeforeAnInitIsRefused) {
   run_for(1s);
   const protocol::OpenHeap theirs{.name = "theirs", .token = 98};
   EXPECT_THAT(insist(theirs).message, ::testing::HasSubstr("server-1 is refused"));
+  EXPECT_THAT(insist(protocol::OpenPublished{.name = "table", .reader = {7, "reader"}}).message,
+              ::testing::HasSubstr("server-1 is refused"));
   set_running({1}, false);
   run_for(10s);
   EXPECT_EQ(insist(theirs).verdict, Verdict::kOk);

@@ -74,6 +74,11 @@ add_test(NAME Simulator.Forgets COMMAND farheap-sim --forgets --absences --disks
 add_test(NAME Simulator.AcceptedLosses COMMAND farheap-sim --forgets --accepts-losses --absences
                                                --disks --seeds ${absence_seeds})
 
+add_test(NAME Simulator.ForcedRecoveries COMMAND farheap-sim --forced-recoveries --seeds
+                                                 ${absence_seeds})
+add_test(NAME Simulator.ForcedRecoveriesWithDisks COMMAND farheap-sim --forced-recoveries --disks
+                                                          --seeds ${absence_seeds})
+
 add_test(NAME Simulator.Losses COMMAND farheap-sim --losses --seeds ${absence_seeds})
 add_test(NAME Simulator.LossesWithDisks COMMAND farheap-sim --losses --disks --seeds
                                                 ${absence_seeds})

@@ -77,6 +77,7 @@ bool Simulation::keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) c
 
 void Simulation::accept_loss() {
   has_accepted_loss_ = true;
+  has_sealed_a_frozen_heap = has_sealed_a_frozen_heap || is_frozen();
   const auto is_attached = [](const auto& one) {
     return one->opened() == Outcome::kOk && !one->ended();
   };

@@ -34,6 +34,8 @@ int main(int argc, char** argv) {
       ->needs("--forgets");
   app.add_flag("--racks", mode.racks, "Pause whole racks, and restart servers out of reach");
   app.add_flag("--translates", mode.translates, "Translate one coordinator's messages for 0.6");
+  app.add_flag("--forced-recoveries", mode.forced_recoveries,
+               "Only restore etcd, and force its recovery without servers that then return");
   app.add_flag("--losses", mode.losses, "Destroy last copies too");
   app.add_flag("--trust-copies", mode.trusts_copies, "Do not look into the servers during faults");
   app.add_flag("--fingerprints", prints_fingerprints,

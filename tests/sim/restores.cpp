@@ -126,6 +126,22 @@ void Simulation::adopt_disputed_heap() {
   }
 }
 
+bool Simulation::is_frozen() const {
+  return std::ranges::any_of(coordinators,
+                             [](const auto& one) { return one && one->status().frozen_heaps > 0; });
+}
+
+void Simulation::give_up_frozen_heap() {
+  const auto has_thawed = [this] { return !is_frozen(); };
+  if (!has_sealed_a_frozen_heap && (has_thawed() || world.run_until(has_thawed, 10s))) return;
+  if (!has_lost_a_server()) world.violate("the heap stayed frozen, though every server was back");
+  for (int round = 0; round < 20 && is_frozen(); ++round) {
+    accept_loss();
+    world.run_for(500ms);
+  }
+  world.run_for(1s);
+}
+
 bool Simulation::forget_the_dead() {
   const auto stuck = [&] {
     return (restored_ || has_doubted) &&

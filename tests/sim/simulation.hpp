@@ -98,6 +98,10 @@ class Simulation {
   /// If the leader is waiting for an operator after a restore, gives up every server that has died,
   /// and the newer records that it then fears they had. Returns whether it was.
   bool forget_the_dead();
+  /// It is a violation for a heap to be disputed unless etcd has been restored.
+  void adopt_disputed_heap();
+  /// Seals the heap if it stays frozen. That is a violation unless some server can never return.
+  void give_up_frozen_heap();
 
   /// The newest record that has reached etcd, unless that has lost it before any server had it.
   const protocol::HeapRecord& record() const { return record_; }
@@ -133,6 +137,8 @@ class Simulation {
   bool has_doubted = false;
   /// It then gets that whoever is missing, but never with `--force`.
   bool has_hasty_operator = false;
+  /// Whether an operator has accepted a loss while the heap was frozen.
+  bool has_sealed_a_frozen_heap = false;
   /// Once the heap has been published, an open of its old name must not make a second one.
   bool has_one_heap = false;
   /// How often a server has become a filling member again with the whole copy that it once had.
@@ -152,12 +158,11 @@ class Simulation {
     std::optional<protocol::Epoch> only_witness;
   };
 
+  bool is_frozen() const;
   bool hears_every_server_left(std::size_t coordinator) const;
   bool allows_init(std::size_t coordinator);
   bool has_cause_for(coordinator::Doubt doubt) const;
   void answer_doubt(std::size_t coordinator, coordinator::Doubt doubt);
-  /// It is a violation for a heap to be disputed unless etcd has been restored.
-  void adopt_disputed_heap();
   void watch_copies();
   void follow_loans();
   void check_limit();

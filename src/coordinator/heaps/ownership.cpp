@@ -94,12 +94,11 @@ bool has_outwaited_owner(const Pool& pool, const Heap& heap, const protocol::Ope
 
 HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   if (protocol::is_sealed(heap.record)) {
-    return refusal(
-        Verdict::kInvalid,
-        fmt::format("heap '{0}' is sealed, since a disk that came back old may have lost some "
-                    "of its saved writes; `farheap heap clone {0} NEW_NAME` gives what "
-                    "is left",
-                    request.name));
+    return refusal(Verdict::kInvalid,
+                   fmt::format("heap '{0}' is sealed, since it may have lost some of its saved "
+                               "writes; `farheap heap clone {0} NEW_NAME` gives what "
+                               "is left",
+                               request.name));
   }
   if (heap.record.owner_token == request.token) return {};
   // Were its repeats to take the heap back, two takeovers would depose each other for ever.
@@ -206,7 +205,7 @@ bool ignores_handover(const Pool& pool, const Heap& heap) {
 std::string reason_to_doubt(Pool& pool, const Heap& heap) {
   if (!pool.standstill.empty()) return pool.standstill;
   if (pool.disputed.contains(heap.id())) return DisputedHeaps::reason_for_fork(heap.id());
-  if (pool.outdated.heaps().contains(heap.id())) return OutdatedHeaps::kReason;
+  if (pool.frozen.contains(heap.id())) return FrozenHeaps::reason(heap.id());
   return pool.confirmed(heap) ? "" : "the heap's record is being checked against its servers";
 }
 
@@ -229,6 +228,10 @@ std::string reason_to_doubt_absence(Pool& pool, const std::string& tenant,
   for (const HeapId heap : pool.disputed.named(tenant, name)) {
     if (pool.catalog.named(tenant, name).empty()) return DisputedHeaps::reason_for_orphan(heap);
   }
+  return reason_to_suspect_refused_servers(pool);
+}
+
+std::string reason_to_suspect_refused_servers(const Pool& pool) {
   const std::string* hider = pool.refused.hider_of_heaps();
   return hider != nullptr ? "a heap of that name may be on a refused server: " + *hider : "";
 }
@@ -357,9 +360,10 @@ void release_heap(Pool& pool, Heap& heap) {
 
 void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& request) {
   // Closing edits the record, and an edit to an old one could outvote the newer.
-  std::string doubt = request.destroy || pool.disputed.contains(heap.id())
-                          ? reason_to_doubt(pool, heap)
-                          : pool.standstill;
+  std::string doubt =
+      request.destroy || pool.disputed.contains(heap.id()) || pool.frozen.contains(heap.id())
+          ? reason_to_doubt(pool, heap)
+          : pool.standstill;
   if (!doubt.empty()) {
     pool.actions.send(link, HeapReply{request.request, Verdict::kRetry, std::move(doubt)});
     return;

@@ -45,6 +45,8 @@ std::string reason_to_doubt(Pool& pool, const Heap& heap);
 std::string reason_to_doubt_names(Pool& pool);
 /// Why a name that the catalog lacks may not be called absent, or given to a heap, or empty.
 std::string reason_to_doubt_absence(Pool& pool, const std::string& tenant, const std::string& name);
+/// Not empty while a server that this pool has refused may hold a heap of any name.
+std::string reason_to_suspect_refused_servers(const Pool& pool);
 
 /// Whether a name is fit for a heap or a tenant: not empty, not too long, no control characters.
 bool valid_name(const std::string& name);

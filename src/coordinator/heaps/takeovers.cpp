@@ -65,7 +65,8 @@ void Takeovers::link_closed(LinkId link) {
     if (!links.empty()) continue;
     const Takeover& takeover = pool_.takeovers.at(id);
     Heap* heap = pool_.catalog.find(id);
-    if (heap != nullptr && pool_.catalog_checked && is_unpublished(*heap, takeover))
+    if (heap != nullptr && pool_.catalog_checked && !pool_.frozen.contains(id) &&
+        is_unpublished(*heap, takeover))
       take_back(pool_, *heap, takeover);
     pool_.takeovers.erase(id);
   }
@@ -87,8 +88,8 @@ void take_back_takeovers(Pool& pool, const protocol::Roll& roll) {
   for (const Takeover& takeover : listed->takeovers) {
     Heap* heap = pool.catalog.find(takeover.heap);
     // A leader that has published before is the one that granted it, and may yet answer its asker.
-    if (heap != nullptr && !heap->published && heap->record.owner_token == takeover.token &&
-        !some_server_has_record(pool, *heap)) {
+    if (heap != nullptr && !heap->published && !pool.frozen.contains(takeover.heap) &&
+        heap->record.owner_token == takeover.token && !some_server_has_record(pool, *heap)) {
       take_back(pool, *heap, takeover);
     }
   }

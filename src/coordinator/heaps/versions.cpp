@@ -35,17 +35,24 @@ bool is_fit_to_publish(const Pool& pool, const Heap& heap, ShardIndex index) {
   return !shard.lost && shard.ousted.empty() && std::ranges::count_if(shard.members, is_sound) >= 2;
 }
 
-// The latest version may be among the heaps that etcd has lost.
+// The latest version may be among the heaps that etcd has lost. An orphan with a lower number than
+// the current one's is not.
 std::string reason_to_doubt_versions(Pool& pool, const std::string& tenant,
                                      const std::string& name) {
   if (!pool.standstill.empty()) return pool.standstill;
   const std::string prefix = PublishedName::prefix_of(name);
+  const std::vector<Heap*> versions = versions_of(pool, tenant, name);
   for (const auto& [id, records] : pool.disputed.heaps()) {
     const HeapRecord& record = pool.disputed.newest(id);
-    if (record.tenant == tenant && record.name.starts_with(prefix))
-      return DisputedHeaps::reason_for_orphan(id);
+    if (record.tenant != tenant || !record.name.starts_with(prefix) ||
+        (!versions.empty() && record.name < versions.back()->record.name)) {
+      continue;
+    }
+    return pool.catalog.find(id) != nullptr ? DisputedHeaps::reason_for_fork(id)
+                                            : DisputedHeaps::reason_for_orphan(id);
   }
-  return reason_to_doubt_names(pool);
+  if (std::string doubt = reason_to_doubt_names(pool); !doubt.empty()) return doubt;
+  return versions.empty() ? reason_to_suspect_refused_servers(pool) : "";
 }
 
 HeapReply check_publication(Pool& pool, const Heap& heap, const protocol::PublishHeap& request) {
@@ -124,9 +131,9 @@ HeapReply find_current_version(Pool& pool, const std::string& tenant,
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty()) return not_yet(doubt);
   if (protocol::is_sealed(heap.record)) {
     return {.verdict = Verdict::kInvalid,
-            .message = fmt::format("heap '{}' is sealed, since a disk that came back old may have "
-                                   "lost a part of it; publish another version",
-                                   protocol::shown_name(heap.record))};
+            .message = fmt::format(
+                "heap '{}' is sealed, since a part of it may be lost; publish another version",
+                protocol::shown_name(heap.record))};
   }
   if (!pool.readers.has_place(heap.id(), request.reader.token, pool.policy.most_readers)) {
     return {

@@ -11,6 +11,7 @@
 #include "coordinator/operator/operator_call.hpp"
 #include "coordinator/operator/recovery_calls.hpp"
 #include "coordinator/operator/refusal.hpp"
+#include "coordinator/recovery/freezing.hpp"
 #include "coordinator/recovery/recovery.hpp"
 #include "coordinator/repair/restarts.hpp"
 #include "coordinator/state/spans.hpp"
@@ -135,6 +136,11 @@ void OperatorDesk::Call::remove_heap() {
   Heap& heap = find_heap();
   if (pool_.disputed.contains(heap.id())) return remove_disputed(heap.id(), heap_json(pool_, heap));
   wait_for_record(heap);
+  if (!arguments_.value("force", false) && pool_.frozen.contains(heap.id())) {
+    throw Refusal(Verdict::kInUse,
+                  "the heap is frozen, so it may be in use on servers that are missing; bring them "
+                  "back, or use --force");
+  }
   if (!arguments_.value("force", false) && require_no_answer(heap) == OwnerState::kSilent) {
     throw Refusal(Verdict::kInUse,
                   fmt::format("heap '{}' is open in {}, which is silent, and may be paused or "
@@ -145,33 +151,26 @@ void OperatorDesk::Call::remove_heap() {
     require_no_readers(heap);
   const Json body = heap_json(pool_, heap);
   pool_.readers.forget(heap.id());
-  resume_outdated_heap(pool_, heap.id());
+  pool_.frozen.erase(heap.id());
   pool_.catalog.remove(heap);
   desk_.allowances_.note_removal();
   answer_when_stored(body);
 }
 
 void OperatorDesk::Call::remove_disputed(HeapId heap, const Json& body) {
-  const auto serves_owner = [&](const auto& entry) {
-    const protocol::HeapReport* report = entry.second.report_on(heap);
-    return entry.second.audible && report != nullptr && report->owner_connected;
-  };
-  if (!arguments_.value("force", false) &&
-      std::ranges::any_of(pool_.roster.servers(), serves_owner)) {
-    throw Refusal(Verdict::kInUse, "a process has the heap open; stop it first, or use --force");
+  if (!arguments_.value("force", false) && may_be_in_use(pool_, heap)) {
+    throw Refusal(Verdict::kInUse,
+                  "a process may still have the heap open; stop it first, and use --force");
   }
   remove_disputed_heap(pool_, heap);
   desk_.allowances_.note_removal();
   answer_when_stored(body);
 }
 
-bool OperatorDesk::Call::is_outdated(const Heap& heap) const {
-  return pool_.outdated.heaps().contains(heap.id());
-}
-
 void OperatorDesk::Call::wait_for_record(const Heap& heap) {
-  const bool is_only_outdated = is_outdated(heap) && !pool_.disputed.contains(heap.id());
-  wait_for(is_only_outdated ? pool_.standstill : reason_to_doubt(pool_, heap));
+  const bool is_only_frozen =
+      pool_.frozen.contains(heap.id()) && !pool_.disputed.contains(heap.id());
+  wait_for(is_only_frozen ? pool_.standstill : reason_to_doubt(pool_, heap));
 }
 
 Json OperatorDesk::Call::list_unannounced_shards(const Heap& heap) {
@@ -179,7 +178,7 @@ Json OperatorDesk::Call::list_unannounced_shards(const Heap& heap) {
   if (!arguments_.contains("announced")) return shards;
   const auto announced = arguments_.at("announced").get<std::vector<ShardIndex>>();
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
-    if ((is_outdated(heap) || awaits_check(pool_, heap, index)) &&
+    if ((pool_.frozen.contains(heap.id()) || awaits_check(pool_, heap, index)) &&
         std::ranges::count(announced, index) == 0)
       shards.push_back(index);
   }
@@ -211,7 +210,10 @@ void OperatorDesk::Call::accept_loss() {
   review_now(heap);
   if (const Json shards = list_unannounced_shards(heap); !shards.empty())
     return answer({{"may_be_old", shards}});
-  resume_outdated_heap(pool_, heap.id());
+  if (pool_.frozen.contains(heap.id())) {
+    seal_frozen_heap(pool_, heap);
+    review_now(heap);
+  }
   wait_for(reason_to_doubt(pool_, heap));
   waive_checks(heap);
   abandon_unloaded_copies(pool_, heap);

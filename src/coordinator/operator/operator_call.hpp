@@ -50,8 +50,7 @@ class OperatorDesk::Call {
   void release_heap();
   void remove_heap();
   void remove_disputed(HeapId heap, const Json& body);
-  bool is_outdated(const Heap& heap) const;
-  /// An outdated heap's record stays in doubt until an operator acts.
+  /// A frozen heap's record stays in doubt until an operator acts.
   void wait_for_record(const Heap& heap);
   /// The shards whose copies would pass on trust, less those that the caller has been told of.
   Json list_unannounced_shards(const Heap& heap);

@@ -5,13 +5,17 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
 #include "coordinator/heaps/imports.hpp"
+#include "coordinator/heaps/ownership.hpp"
+#include "coordinator/heaps/versions.hpp"
 #include "coordinator/operator/json_names.hpp"
 #include "coordinator/operator/refusal.hpp"
 #include "coordinator/recovery/recovery.hpp"
+#include "coordinator/state/spans.hpp"
 
 namespace farheap::coordinator {
 namespace {
@@ -26,7 +30,7 @@ Json name_server(const protocol::ServerAddress& named) {
 
 Json name_heap(const HeapRecord& record) {
   Json json{{"id", hex_id(record.heap)}, {"tenant", record.tenant}};
-  set_name(json, "name", record.name);
+  set_name(json, "name", protocol::shown_name(record));
   return json;
 }
 
@@ -36,14 +40,6 @@ bool is_held_by_all_its_servers(Pool& pool, const HeapRecord& record) {
     const Server* server = pool.roster.find(named.server);
     return server != nullptr && server->audible && server->report_on(record.heap) != nullptr;
   });
-}
-
-bool has_two_histories(Pool& pool, HeapId heap) {
-  const HeapRecord& newest = pool.disputed.newest(heap);
-  return pool.catalog.find(heap) != nullptr ||
-         std::ranges::any_of(pool.disputed.heaps().at(heap), [&](const auto& version) {
-           return protocol::lineage_of(version.second, newest) == protocol::Lineage::kFork;
-         });
 }
 
 /// The last known record of the history that the server follows, or null if it holds no copy.
@@ -91,7 +87,7 @@ Json survey_recovery(Pool& pool) {
     const HeapRecord& record = pool.catalog.find(id)->record;
     if (waits && !is_held_by_all_its_servers(pool, record))
       survey["may_be_old"].push_back(name_heap(record));
-    if (pool.outdated.heaps().contains(id)) survey["outdated"].push_back(name_heap(record));
+    if (pool.frozen.contains(id)) survey["outdated"].push_back(name_heap(record));
   }
   for (const auto& [id, versions] : pool.disputed.heaps()) {
     const HeapRecord& record = pool.disputed.newest(id);
@@ -131,7 +127,7 @@ HeapId find_orphan(Pool& pool, const Json& arguments) {
       is_by_id ? arguments["id"].get<std::string>() : get_name(arguments, "heap");
   if (!is_by_id) {
     const std::string tenant = arguments.value("tenant", "default");
-    if (!pool.catalog.named(tenant, name).empty()) return 0;
+    if (!heaps_shown_as(pool, tenant, name).empty()) return 0;
     std::vector<HeapId> orphans = pool.disputed.named(tenant, name);
     std::erase_if(orphans, std::not_fn(is_orphan));
     if (orphans.size() > 1)
@@ -165,6 +161,31 @@ Json orphan_json(Pool& pool, HeapId heap) {
   return json;
 }
 
+bool may_be_in_use(Pool& pool, HeapId heap) {
+  const auto any_report = [&](const auto& test) {
+    return std::ranges::any_of(pool.roster.servers(), [&](const auto& entry) {
+      const protocol::HeapReport* report = entry.second.report_on(heap);
+      return entry.second.audible && report != nullptr && test(*report);
+    });
+  };
+  const auto has_user = [&](const HeapRecord& record) {
+    const auto has_seen_it_end = [&](const protocol::HeapReport& report) {
+      return report.ended_owner == record.owner_token;
+    };
+    return protocol::is_published(record) ||
+           (record.owner_token != 0 && !any_report(has_seen_it_end));
+  };
+  const Heap* known = pool.catalog.find(heap);
+  const HeapRecord& newest = pool.disputed.newest(heap);
+  const auto is_last_and_has_user = [&](const auto& version) {
+    return protocol::lineage_of(version.second, newest) != protocol::Lineage::kAncestor &&
+           has_user(version.second);
+  };
+  return any_report(std::mem_fn(&protocol::HeapReport::owner_connected)) ||
+         (known != nullptr && has_user(known->record)) ||
+         std::ranges::any_of(pool.disputed.heaps().at(heap), is_last_and_has_user);
+}
+
 void adopt_heap(Pool& pool, HeapId heap, const Server* from, const std::string& name) {
   if (from == nullptr && has_two_histories(pool, heap)) {
     throw Refusal(Verdict::kInvalid,
@@ -176,17 +197,31 @@ void adopt_heap(Pool& pool, HeapId heap, const Server* from, const std::string& 
       from != nullptr ? history_on(pool, *from, heap) : &pool.disputed.newest(heap);
   if (last == nullptr) throw Refusal(Verdict::kInvalid, "that server holds no copy of the heap");
   HeapRecord chosen = *last;
-  if (!name.empty()) chosen.name = name;
+  const std::string new_name = name.empty() ? chosen.name : name;
   if (const Heap* known = pool.catalog.find(heap);
-      known == nullptr || known->record.name != chosen.name) {
-    const protocol::HeapReply reply = check_new_name(pool, chosen.tenant, chosen.name);
-    if (reply.verdict != Verdict::kOk) throw Refusal(reply.verdict, reply.message + " with --as");
+      known == nullptr || known->record.name != new_name) {
+    // A version's own name is reserved, so no program could have chosen it.
+    if (!name.empty() && !valid_name(name))
+      throw Refusal(Verdict::kInvalid, check_new_name(pool, chosen.tenant, name).message);
+    if (!pool.catalog.named(chosen.tenant, new_name).empty()) {
+      throw Refusal(Verdict::kInUse,
+                    fmt::format("tenant '{}' has a heap '{}' already; remove it, or choose another "
+                                "name with --as",
+                                chosen.tenant, name.empty() ? protocol::shown_name(chosen) : name));
+    }
   }
+  keep_watching(pool, chosen.servers);
+  // A copy of another history is emptied, if those of the chosen one can refill it.
+  const bool stands_alone = std::ranges::all_of(chosen.shards, [&](const protocol::Shard& shard) {
+    return covered(shard, [&](ServerId id) {
+      const Server& holder = pool.roster.at(id);
+      return holder.audible && !contradicts(holder, chosen);
+    });
+  });
   // The record would vouch for whatever such a server has, or lacks.
   for (const protocol::ServerAddress& named : chosen.servers) {
-    pool.roster.keep_watching(named, pool.now);
     const Server& server = pool.roster.at(named.server);
-    const bool is_unfit = !server.audible || contradicts(server, chosen) ||
+    const bool is_unfit = !server.audible || (contradicts(server, chosen) && !stands_alone) ||
                           &server == find_empty_member(pool, chosen);
     if (server.given_up() || !is_unfit) continue;
     throw Refusal(
@@ -198,7 +233,7 @@ void adopt_heap(Pool& pool, HeapId heap, const Server* from, const std::string& 
                                      "stop and"
                                    : "is not heard; bring it back, or"));
   }
-  adopt_disputed_heap(pool, std::move(chosen));
+  adopt_disputed_heap(pool, std::move(chosen), new_name);
 }
 
 }  // namespace farheap::coordinator

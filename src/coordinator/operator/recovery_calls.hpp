@@ -22,6 +22,10 @@ HeapId find_orphan(Pool& pool, const Json& arguments);
 /// With the fields of `heap_json`.
 Json orphan_json(Pool& pool, HeapId heap);
 
+/// For a disputed heap: whether some history of it has readers, or an owner not known to have
+/// ended.
+bool may_be_in_use(Pool& pool, HeapId heap);
+
 /// `from` is the server whose record to go on from, which only a heap with two histories needs.
 /// Unless `name` is empty, the heap takes it.
 void adopt_heap(Pool& pool, HeapId heap, const Server* from, const std::string& name);

@@ -87,7 +87,7 @@ ShardCounts count_shards(Pool& pool, const Heap& heap) {
     };
     if (shard.lost) {
       ++counts.lost;
-    } else if (pool.outdated.heaps().contains(heap.id())) {
+    } else if (pool.frozen.contains(heap.id())) {
       ++counts.degraded;
       ++counts.unchecked;
     } else if (std::ranges::count_if(shard.members, sound) < 2) {
@@ -121,11 +121,13 @@ PoolStatus survey_pool(Pool& pool) {
   status.awaits_init = pool.awaits_init;
   status.awaits_recovery = pool.recovery.doubt != Doubt::kNone;
   status.disputed_heaps = pool.catalog_checked ? pool.disputed.heaps().size() : 0;
+  status.frozen_heaps = pool.frozen.heaps().size();
   status.can_lose_a_domain =
       !space.lacks_repair_room &&
       (!space.can_spare_a_domain() ||
        pool.two_copies_bytes() <= space.capacity_bytes - space.largest_domain_bytes);
   std::set<HeapId> troubled = pool.unsettled;
+  troubled.insert(pool.frozen.heaps().begin(), pool.frozen.heaps().end());
   const bool is_down_to_one_domain = !pool.spans_domains && has_several_domains(pool.roster);
   for (const auto& [name, id] : pool.catalog.names()) {
     const Heap& heap = *pool.catalog.find(id);

@@ -91,6 +91,7 @@ struct PoolStatus {
   bool awaits_init = false;
   bool awaits_recovery = false;
   std::uint64_t disputed_heaps = 0;
+  std::uint64_t frozen_heaps = 0;
   std::vector<SealedHeap> sealed_heaps;
   /// False if it has three failure domains or more, and its data would not fit without the largest.
   bool can_lose_a_domain = true;
@@ -100,7 +101,7 @@ struct PoolStatus {
 
   bool healthy() const {
     return standstill.empty() && servers_up >= 2 && shards.degraded == 0 && shards.lost == 0 &&
-           shards.in_one_domain == 0 && bad_paths == 0;
+           shards.in_one_domain == 0 && bad_paths == 0 && disputed_heaps == 0 && frozen_heaps == 0;
   }
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "coordinator/recovery/freezing.hpp"
 #include "coordinator/state/witnesses.hpp"
 #include "protocol/owner_label.hpp"
 
@@ -14,9 +15,6 @@ namespace farheap::coordinator {
 namespace {
 
 using protocol::Lineage;
-
-/// More than any heap goes through while no server hears of it.
-constexpr Epoch kMostLostEpochs = Epoch{1} << 20;
 
 bool is_held(Roster& roster, HeapId heap) {
   return std::ranges::any_of(roster.servers(), [&](const auto& entry) {
@@ -47,39 +45,27 @@ void supersede(Pool& pool, HeapRecord& winner, const HeapRecord& loser) {
 }
 
 /// The same for every history that is known, which ends the dispute.
-Heap& settle_dispute(Pool& pool, HeapRecord chosen) {
+HeapRecord supersede_all(Pool& pool, HeapRecord chosen) {
   const HeapId id = chosen.heap;
   for (const auto& [version, other] : pool.disputed.heaps().at(id)) supersede(pool, chosen, other);
   if (const Heap* known = pool.catalog.find(id)) supersede(pool, chosen, known->record);
-  start_history(pool, chosen, chosen.epoch + kMostLostEpochs);
   pool.disputed.erase(id);
-  pool.outdated.erase(id);
+  pool.frozen.erase(id);
   pool.adopted.push_back(id);
-  return pool.catalog.adopt(std::move(chosen), pool.now);
+  return chosen;
 }
 
-void skip_epochs(Pool& pool, const Heap& heap) {
-  HeapRecord record = heap.record;
-  start_history(pool, record, record.epoch + kMostLostEpochs);
-  pool.catalog.adopt(std::move(record), pool.now);
-}
-
-/// Such a server was being sent every record.
-bool was_up(const protocol::Roll& roll, ServerId id) {
-  const auto listed = std::ranges::find(roll.servers, id, &protocol::ServerAddress::server);
-  return std::cmp_greater(roll.servers.end() - listed, roll.note(protocol::Roll::Note::kDown));
-}
-
-/// Whether the heap has copies to go on from, and all their servers may have missed its records.
-bool rests_on_sleepers(const CatalogCheck& check, const Heap& heap) {
-  bool has_copies = false;
-  for (const protocol::ServerAddress& named : heap.record.servers) {
-    const Server* server = check.pool.roster.find(named.server);
-    if (server == nullptr || server->given_up()) continue;
-    if (!check.is_behind_note() && was_up(check.newest(), named.server)) return false;
-    has_copies = true;
+/// Those that have, or may come back with, another history in the copies that the record gives
+/// them.
+std::vector<ServerId> doubtful_holders(Pool& pool, const HeapRecord& record) {
+  std::vector<ServerId> holders;
+  for (const protocol::ServerAddress& named : record.servers) {
+    const Server& server = pool.roster.at(named.server);
+    const bool is_unknown = !server.audible && server.report_on(record.heap) == nullptr;
+    if (!server.dead() && (is_unknown || contradicts(server, record)))
+      holders.push_back(named.server);
   }
-  return has_copies;
+  return holders;
 }
 
 /// Whether the servers that hold the heap may have slept through its removal.
@@ -105,13 +91,14 @@ void make_orphan(Pool& pool, Heap& heap) {
                                             DisputedHeaps::reason_for_orphan(heap.id())));
   pool.disputed.add(heap.record);
   pool.leftovers.add(heap.id(), pool.now);
-  pool.outdated.erase(heap.id());
+  pool.frozen.erase(heap.id());
   pool.catalog.discard(heap);
 }
 
 void remove_again(Pool& pool, Heap& heap) {
   pool.actions.events.push_back(fmt::format(
       "heap {} had been removed before etcd went back, and is removed again", hex_id(heap.id())));
+  pool.frozen.erase(heap.id());
   pool.catalog.remove(heap);
 }
 
@@ -119,7 +106,7 @@ void rebuild(Pool& pool, HeapRecord record) {
   Heap& heap = pool.catalog.adopt(std::move(record), pool.now);
   pool.adopted.push_back(heap.id());
   if (heap.record.removed) pool.disputed.erase(heap.id());
-  if (heap.published) return;
+  if (heap.published && !pool.frozen.contains(heap.id())) return;
   pool.rebuilt.insert(heap.id());
   for (const protocol::ServerAddress& named : heap.record.servers) {
     const Server& holder = pool.roster.at(named.server);
@@ -155,7 +142,7 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
     return;
   }
   if (known == nullptr) return;
-  if (!known->published) {
+  if (!known->published || pool.frozen.contains(heap)) {
     // It reports nothing of a heap that has left it, but it remembers the record that said so.
     if (report != nullptr) return;
     pool.actions.send(server.link, protocol::WantRecord{heap});
@@ -179,11 +166,18 @@ void recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   const Lineage lineage =
       known != nullptr ? protocol::lineage_of(offered, known->record) : Lineage::kFork;
   if (lineage == Lineage::kSame || lineage == Lineage::kAncestor) return;
+  // A record that is in use makes way only for one that is proven to follow it.
+  const bool is_in_use =
+      known != nullptr && known->published && !pool.frozen.contains(offered.heap);
+  const bool is_fork =
+      lineage == Lineage::kFork ||
+      (is_in_use && !offered.removed && !protocol::lists_ancestor(offered, known->record));
   if (known != nullptr && known->record.removed) {
+    pool.frozen.erase(offered.heap);
     HeapRecord removal = known->record;
     supersede(pool, removal, offered);
     offered = std::move(removal);
-  } else if (known == nullptr ? !pool.recovery.rebuilds : lineage == Lineage::kFork) {
+  } else if (known == nullptr ? !pool.recovery.rebuilds : is_fork) {
     // A removal in another history leaves no copy to choose.
     if (!offered.removed) dispute(pool, std::move(offered));
     return;
@@ -215,6 +209,7 @@ void replace_unseen_records(const CatalogCheck& check) {
         fmt::format("no server has seen etcd's record of heap {}: rebuilt it at epoch {}",
                     hex_id(record.heap), record.epoch));
     pool.disputed.erase(record.heap);
+    pool.frozen.erase(record.heap);  // The end of the check judges it again.
     rebuild(pool, std::move(record));
   }
 }
@@ -258,10 +253,11 @@ bool weed_catalog(const CatalogCheck& check) {
   if (const auto only = std::ranges::find(held, surplus, &Heap::in_digest); only != held.end())
     suspects = {*only};
   const bool matches = digest_of(suspects) == surplus;
-  // One that may only be outdated waits for the missed servers instead.
+  // One that may only be behind waits for the missed servers instead.
   const bool has_missed_servers = check.missed().size() >= 2;
   for (Heap* heap : suspects) {
-    if (matches || is_leftover(heap) || !has_missed_servers || !rests_on_sleepers(check, *heap))
+    if (matches || is_leftover(heap) || !has_missed_servers ||
+        !rests_on_sleepers(check, heap->record))
       make_orphan(pool, *heap);
   }
   // The roll lists every holder, so a heap that had still existed would be on a listed server.
@@ -277,40 +273,36 @@ bool weed_catalog(const CatalogCheck& check) {
   return matches;
 }
 
-void skip_lost_epochs(const CatalogCheck& check) {
-  Pool& pool = check.pool;
-  const ServerList missed = check.missed();
-  // Adopting a record changes the list.
-  for (const auto& [name, id] : std::multimap(pool.catalog.names())) {
-    Heap& heap = *pool.catalog.find(id);
-    // A deposed leader can make a heap that nobody ever sees, under a name that is taken.
-    if (pool.catalog.named(name.first, name.second).size() > 1 && !is_held(pool.roster, id)) {
-      pool.catalog.remove(heap);
-      continue;
-    }
-    // Nothing is saved under a record until two servers hold it.
-    if (missed.size() >= 2 && rests_on_sleepers(check, heap)) {
-      pool.outdated.add(id, missed);
-      pool.actions.events.push_back(
-          fmt::format("heap {} does not open: {}", hex_id(id), OutdatedHeaps::kReason));
-    }
-    if (!pool.outdated.heaps().contains(id) && !pool.disputed.contains(id)) skip_epochs(pool, heap);
+bool has_two_histories(Pool& pool, HeapId heap) {
+  const HeapRecord& newest = pool.disputed.newest(heap);
+  return pool.catalog.find(heap) != nullptr ||
+         std::ranges::any_of(pool.disputed.heaps().at(heap), [&](const auto& version) {
+           return protocol::lineage_of(version.second, newest) == Lineage::kFork;
+         });
+}
+
+void adopt_disputed_heap(Pool& pool, HeapRecord chosen, const std::string& name) {
+  const HeapId id = chosen.heap;
+  pool.actions.events.push_back("an operator has adopted heap " + hex_id(id));
+  if (!has_two_histories(pool, id)) {
+    Heap& heap = pool.catalog.adopt(pool.disputed.newest(id), pool.now);
+    pool.disputed.erase(id);
+    pool.frozen.erase(id);
+    if (name != heap.record.name) pool.catalog.rename(heap, name);
+    return admit_orphan(pool, heap);
   }
-}
-
-void resume_outdated_heap(Pool& pool, HeapId heap) {
-  const Heap* known = pool.catalog.find(heap);
-  if (pool.outdated.erase(heap) && known != nullptr && !known->record.removed)
-    skip_epochs(pool, *known);
-}
-
-void adopt_disputed_heap(Pool& pool, HeapRecord chosen) {
-  pool.actions.events.push_back("an operator has adopted heap " + hex_id(chosen.heap));
-  settle_dispute(pool, std::move(chosen));
+  const std::vector<ServerId> doubtful = doubtful_holders(pool, chosen);
+  HeapRecord record = supersede_all(pool, std::move(chosen));
+  record.name = name;
+  for (protocol::Shard& shard : record.shards) {
+    for (const ServerId holder : doubtful) disown_copies(shard, holder, record.epoch);
+  }
+  pool.catalog.adopt(std::move(record), pool.now);
 }
 
 void remove_disputed_heap(Pool& pool, HeapId heap) {
-  pool.catalog.remove(settle_dispute(pool, pool.disputed.newest(heap)));
+  pool.catalog.remove(
+      pool.catalog.adopt(supersede_all(pool, pool.disputed.newest(heap)), pool.now));
 }
 
 }  // namespace farheap::coordinator

@@ -7,6 +7,8 @@
 //  - No heap that a server holds is removed because of what etcd or a roll lacks.
 #pragma once
 
+#include <string>
+
 #include "coordinator/recovery/catalog_check.hpp"
 #include "coordinator/state/pool.hpp"
 
@@ -27,19 +29,14 @@ void replace_unseen_records(const CatalogCheck& check);
 /// returns whether the catalog then matches.
 bool weed_catalog(const CatalogCheck& check);
 
-/// Records have been lost that no server which is heard holds, but an owner may. Moves each heap
-/// past their epochs, so that none is used twice and the owners accept what comes next. One that
-/// may have gone on among the missed servers is listed as outdated instead.
-void skip_lost_epochs(const CatalogCheck& check);
-
-/// Lets the heap go on from the record that it has, if it is listed as outdated.
-void resume_outdated_heap(Pool& pool, HeapId heap);
-
 /// A running server that the record calls a complete member, and that holds nothing of the heap.
 const Server* find_empty_member(Pool& pool, const HeapRecord& record);
 
+/// For a heap that is disputed. Otherwise it is an orphan with one.
+bool has_two_histories(Pool& pool, HeapId heap);
+
 /// Each ends a dispute on an operator's word. The heap goes on from that record, or is removed.
-void adopt_disputed_heap(Pool& pool, HeapRecord chosen);
+void adopt_disputed_heap(Pool& pool, HeapRecord chosen, const std::string& name);
 void remove_disputed_heap(Pool& pool, HeapId heap);
 
 }  // namespace farheap::coordinator

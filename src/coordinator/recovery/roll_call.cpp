@@ -1,5 +1,7 @@
 #include "coordinator/recovery/roll_call.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -7,6 +9,7 @@
 #include "coordinator/heaps/takeovers.hpp"
 #include "coordinator/recovery/dark_domains.hpp"
 #include "coordinator/recovery/forgotten_servers.hpp"
+#include "coordinator/recovery/freezing.hpp"
 #include "coordinator/recovery/recovery.hpp"
 
 namespace farheap::coordinator {
@@ -18,6 +21,7 @@ using protocol::Roll;
 constexpr int kHeaplessGenerationShift = 16;
 /// Until then a roll is only slow, and opens queue behind it.
 constexpr Duration kWitnessesLateAfter = std::chrono::milliseconds(750);
+constexpr Duration kThawInterval = std::chrono::milliseconds(200);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
 
 std::uint64_t latest_generation_in(const Roll& roll) {
@@ -133,6 +137,7 @@ void RollCall::start_ballot(Pool& pool) {
 
 void RollCall::remember(Server& server, Roll roll, Instant now, Pool* pool) {
   note_servers(server, roll);
+  if (pool != nullptr && has_checked_catalog()) recover_quotas(*pool, roll);
   const bool has_followed = server.shown_roll.term == term_;
   server.shown_roll = {roll.term, roll.number,
                        roll.term == server.shown_roll.term ? server.shown_roll.term_since : now};
@@ -153,24 +158,33 @@ void RollCall::greet(Pool& pool, const Server& server) const {
   if (offered_.term != 0) pool.actions.send(server.link, offered_);
 }
 
-void RollCall::follow_missed_servers(Pool& pool) const {
-  if (!pool.catalog_checked || catalog_check(pool).unaccounted(pool.outdated.missed()).size() >= 2)
+// A quota that has been set since stands. Only the rolls that have followed the recovery have its
+// note.
+void RollCall::recover_quotas(Pool& pool, const Roll& shown) const {
+  if (quotas_after_ == 0 || shown.number <= quotas_after_ ||
+      shown.note(Roll::Note::kQuotasAfter) == quotas_after_) {
     return;
-  // If none of them holds the heap, it may have been removed.
-  for (const HeapId heap : std::set(pool.outdated.heaps())) {
-    const auto holds_it = [&](const protocol::ServerAddress& named) {
-      const Server* server = pool.roster.find(named.server);
-      return server != nullptr && server->audible && server->report_on(heap) != nullptr;
-    };
-    if (!pool.disputed.contains(heap) && std::ranges::any_of(pool.outdated.missed(), holds_it))
-      resume_outdated_heap(pool, heap);
+  }
+  for (const auto& [tenant, bytes] : Settings::of(shown).value_or(Settings{}).quotas) {
+    if (pool.catalog.quotas().contains(tenant)) continue;
+    pool.catalog.set_quota(tenant, bytes);
+    pool.actions.events.push_back(
+        fmt::format("a server has brought back the quota of tenant '{}'", tenant));
   }
 }
 
 void RollCall::tick(Pool& pool) {
-  follow_missed_servers(pool);
   const std::size_t disputes = pool.disputed.heaps().size();
-  if (pool.catalog_checked) pool.disputed.drop_unheld(pool.roster);
+  if (pool.catalog_checked) {
+    if (pool.now >= thaw_at_) {
+      thaw_at_ = pool.now + kThawInterval;
+      thaw_proven_heaps(catalog_check(pool));
+    }
+    for (const HeapId heap : pool.disputed.drop_unheld(pool.roster)) {
+      pool.actions.events.push_back(
+          fmt::format("no server that is left holds the disputed record of heap {}", hex_id(heap)));
+    }
+  }
   // Such a heap's record may have been kept from its servers.
   if (pool.disputed.heaps().size() != disputes) review_due_ = true;
   watch_dark_domains(pool);
@@ -265,16 +279,22 @@ void RollCall::end_check(Pool& pool) {
   // An old list would have the latest process end.
   pool.briefed_runs.learn_from(check.has_heard_last_published_roll() ? heard_ : Roll{},
                                pool.roster);
-  pool.outdated = {};
-  pool.outdated.learn_from(check.newest());
-  if (!check.etcd_went_back() && !check.is_behind_note()) return;
-  const bool matches = check.catalog_matches() || weed_catalog(check);
-  const bool whole = matches && !check.is_behind_note();
-  pool.actions.events.emplace_back(whole
-                                       ? "etcd had gone back, and has caught up with the servers"
-                                       : "etcd had gone back, and no server has all that it lost");
-  pool.recovery.has_lost_records = !whole;
-  if (!whole) skip_lost_epochs(check);
+  pool.frozen = {};
+  pool.frozen.learn_from(check.newest());
+  quotas_after_ = check.newest().note(Roll::Note::kQuotasAfter);
+  if (doubt_ == Doubt::kNone) return;
+  // A number of zero would be no note, and no roll with that number has a quota.
+  if (check.may_have_missed_a_rollback() || check.is_behind_note() || check.looks_new())
+    quotas_after_ = std::max<std::uint64_t>(check.newest().number, 1);
+  const bool is_behind = check.etcd_went_back() || check.is_behind_note();
+  const bool matches = !is_behind || check.catalog_matches() || weed_catalog(check);
+  if (is_behind) {
+    pool.recovery.has_lost_records = !matches || check.is_behind_note();
+    pool.actions.events.emplace_back(
+        pool.recovery.has_lost_records ? "etcd had gone back, and no server has all that it lost"
+                                       : "etcd had gone back, and has caught up with the servers");
+  }
+  freeze_unproven_heaps(check, matches);
   if (!check.etcd_went_back()) return;
   if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
 }
@@ -353,7 +373,8 @@ void RollCall::draw_up(Pool& pool) {
   if (const std::string forgotten = list_forgotten(pool.roster); !forgotten.empty()) {
     stored_.attach(Roll::kForgotten, forgotten);
   }
-  pool.outdated.attach_to(stored_);
+  if (quotas_after_ != 0) stored_.notes[Roll::Note::kQuotasAfter] = quotas_after_;
+  pool.frozen.attach_to(stored_);
   attach_dark_domains(pool, stored_);
   attach_unpublished_takeovers(pool, stored_);
   step_ = Step::kStoringRoll;

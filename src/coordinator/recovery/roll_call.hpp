@@ -87,7 +87,7 @@ class RollCall {
     return {pool, term_, stored_, heard_, noted_, noted_number_};
   }
   void note_servers(const Server& shown_by, const protocol::Roll& roll);
-  void follow_missed_servers(Pool& pool) const;
+  void recover_quotas(Pool& pool, const protocol::Roll& shown) const;
   void choose(Pool& pool);
   void draw_up(Pool& pool);
   /// The witnesses to wait for, or none once the roll has enough.
@@ -107,6 +107,8 @@ class RollCall {
   Step step_ = Step::kBallotDue;
   Instant step_since_;
   Instant logged_at_;
+  Instant thaw_at_;
+  std::uint64_t quotas_after_ = 0;  // As in `Roll::Note::kQuotasAfter`, or zero.
   std::uint64_t term_ = 0;
   protocol::Roll stored_;       // As in the claim.
   protocol::Roll offered_;      // What servers are sent, once it is stored.

@@ -143,6 +143,7 @@ std::size_t count_memberships(Pool& pool, const Server& server) {
 /// What keeps a server from giving its places to substitutes, or nothing.
 std::string obstacle_to_stepping_out(Pool& pool, TwinChecks& checks, const Server& leaver) {
   if (const std::size_t needed = count_needed_copies(pool, leaver, true); needed > 0) {
+    if (std::string dispute = dispute_over_copies(pool, leaver); !dispute.empty()) return dispute;
     if (std::string advice = name_forgotten_holders(pool, leaver); !advice.empty()) return advice;
     return fmt::format("{} of its shards have no other complete copy that is sure to stay", needed);
   }
@@ -197,6 +198,7 @@ std::string hand_over_and_go(Pool& pool, Repairer& repairer, TwinChecks& checks,
     leaver.assigned.let_go = true;
     return {};
   }
+  if (std::string dispute = dispute_over_copies(pool, leaver); !dispute.empty()) return dispute;
   if (leaver.assigned.draining && hands_over)
     return fmt::format("{} shards have yet to move", needed);
   if (std::string advice = name_forgotten_holders(pool, leaver); !advice.empty()) return advice;
@@ -239,6 +241,10 @@ std::string dispute_over_copies(Pool& pool, const Server& server) {
     return fmt::format("it has copies of heap {}: {}", hex_id(id),
                        pool.catalog.find(id) != nullptr ? DisputedHeaps::reason_for_fork(id)
                                                         : DisputedHeaps::reason_for_orphan(id));
+  }
+  for (const HeapId id : pool.frozen.heaps()) {
+    if (server.assigned.copies_by_heap.contains(id))
+      return fmt::format("it has copies of heap {}: {}", hex_id(id), FrozenHeaps::reason(id));
   }
   for (const auto& [id, report] : server.heaps) {
     const Heap* heap = pool.catalog.find(id);

@@ -63,7 +63,9 @@ void Restarts::tick() {
 }
 
 void Restarts::brief(Server& server) {
-  const std::map<HeapId, std::uint32_t> heaps = server.assigned.copies_by_heap;
+  std::map<HeapId, std::uint32_t> heaps = server.assigned.copies_by_heap;
+  // The copies of a frozen heap are checked when it thaws.
+  std::erase_if(heaps, [&](const auto& entry) { return pool_.frozen.contains(entry.first); });
   for (const auto& [id, copies] : heaps) {
     if (!pool_.confirmed(*pool_.catalog.find(id))) return;
   }
@@ -88,8 +90,12 @@ void Restarts::brief(Server& server) {
 void Restarts::send_briefing(const Server& server) {
   protocol::Briefing briefing{.sync_count = pool_.sync_counts.of(server.id())};
   for (const auto& [id, copies] : server.assigned.copies_by_heap) {
-    const std::optional<HeapRecord>& record = pool_.catalog.find(id)->published;
-    if (!record || record->address_of(server.id()) == nullptr) continue;
+    const Heap& heap = *pool_.catalog.find(id);
+    const std::optional<HeapRecord>& record = heap.published;
+    if (!record || record->address_of(server.id()) == nullptr || pool_.frozen.contains(id) ||
+        record->epoch < heap.servers_resume_at) {
+      continue;
+    }
     reconcile(pool_, server, id);
     briefing.heaps[id] = record->epoch;
   }

@@ -34,6 +34,7 @@ bool TwinChecks::has_passed(const Server& leaver, const Server& twin, HeapId hea
   PartingWalks& walks = pool_.roster.at(leaver.id()).assigned.walks;
   Heap& checked = *pool_.catalog.find(heap);
   const protocol::Member* member = checked.record.shards[index].find_member(leaver.id());
+  if (pool_.frozen.contains(heap)) return false;
   // Only a member that serves can be walked.
   if (member == nullptr || !Cover(pool_.roster, checked, index).serves(*member))
     return follow_mend(leaver, twin, checked, index);

@@ -123,9 +123,9 @@ const Absence* Heap::absence_of(const Server& server) const {
   return lasts ? &found->second : nullptr;
 }
 
-Catalog::Catalog(Roster& roster, const DisputedHeaps& disputed, Actions& actions,
-                 std::mt19937_64& random)
-    : roster_(roster), disputed_(disputed), actions_(actions), random_(random) {}
+Catalog::Catalog(Roster& roster, const DisputedHeaps& disputed, const FrozenHeaps& frozen,
+                 Actions& actions, std::mt19937_64& random)
+    : roster_(roster), disputed_(disputed), frozen_(frozen), actions_(actions), random_(random) {}
 
 void Catalog::load(const std::vector<StoreEntry>& entries, Instant now) {
   for (const StoreEntry& entry : entries) {
@@ -180,7 +180,10 @@ std::optional<Epoch> Catalog::stalled_since(const Heap& heap, ShardIndex index) 
 }
 
 void Catalog::send_record(Heap& heap, const Server& server) {
-  if (!heap.published) return;
+  if (!heap.published || frozen_.contains(heap.id()) ||
+      heap.published->epoch < heap.servers_resume_at) {
+    return;
+  }
   // A server that has missed both histories could no longer follow the one that has the data.
   // Only one that the record names can have data under it.
   const auto holds_it = [&](const protocol::ServerAddress& named) {
@@ -206,6 +209,8 @@ Heap& Catalog::create(std::string tenant, std::string name, std::uint32_t shard_
 }
 
 HeapRecord& Catalog::edit(Heap& heap) {
+  // Every new record is made here. A missing server may hold another of the same epoch.
+  FARHEAP_CHECK(!frozen_.contains(heap.id()));
   HeapRecord& record = heap.record;
   if (!std::exchange(heap.draft, true)) {
     heap.closed_before_draft = record.owner_token == 0;
@@ -270,7 +275,11 @@ void Catalog::remove(Heap& heap) {
 }
 
 Heap& Catalog::adopt(HeapRecord record, Instant now) {
-  if (Heap* old = find(record.heap)) uninstall(*old);
+  if (Heap* old = find(record.heap)) {
+    FARHEAP_CHECK(!frozen_.contains(record.heap) ||
+                  protocol::lineage_of(record, old->record) == protocol::Lineage::kDescendant);
+    uninstall(*old);
+  }
   Heap& heap = install(std::move(record), now);
   heap.draft = false;
   enqueue(heap);
@@ -293,7 +302,7 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   const bool was_removed = heap.record.removed;
   heap.record = std::move(record);
   heap.seen_through = heap.owner_seen_through = heap.record.epoch;
-  heap.owner_resumes_at = 0;
+  heap.owner_resumes_at = heap.servers_resume_at = 0;
   heap.absences.clear();
   heap.merges.clear();
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {

@@ -22,6 +22,7 @@
 
 #include "coordinator/state/actions.hpp"
 #include "coordinator/state/disputed_heaps.hpp"
+#include "coordinator/state/frozen_heaps.hpp"
 #include "coordinator/state/roster.hpp"
 #include "coordinator/state/settings.hpp"
 #include "coordinator/state/snapshot_holders.hpp"
@@ -90,7 +91,8 @@ struct Heap {
   Epoch owner_seen_through = 0;  // No owner can have been sent a later epoch.
   /// Spans have grown up to this epoch on that account, so no owner may be sent an earlier one.
   Epoch owner_resumes_at = 0;
-  Epoch seen_through = 0;  // No server can have been sent a later epoch.
+  Epoch servers_resume_at = 0;  // It has thawed, and no server may be sent an earlier epoch.
+  Epoch seen_through = 0;       // No server can have been sent a later epoch.
 
   // The rest is lost with the leader, and learnt again.
   std::vector<std::uint64_t> deposed_tokens;  // Of the last few owners.
@@ -104,6 +106,7 @@ struct Heap {
   std::optional<Instant> deposed_told_at;  // When that link's owner was sent its fencing.
   Streak taker_requests;            // The new owner has no link here while the last is being told.
   Streak silence;                   // The owner is asked for, and nobody hears from it.
+  Streak unheard_owner;             // It could thaw, but for its owner.
   Streak handover_notices;          // They keep going out to the owner.
   Streak handing_over;              // The owner keeps saying so.
   Streak refusals;                  // The owner keeps being refused credit.
@@ -146,7 +149,8 @@ struct Heap {
 
 class Catalog {
  public:
-  Catalog(Roster& roster, const DisputedHeaps& disputed, Actions& actions, std::mt19937_64& random);
+  Catalog(Roster& roster, const DisputedHeaps& disputed, const FrozenHeaps& frozen,
+          Actions& actions, std::mt19937_64& random);
 
   /// Throws `Error` for an entry that this version cannot read.
   void load(const std::vector<StoreEntry>& entries, Instant now);
@@ -165,12 +169,12 @@ class Catalog {
   /// saving, if one has. It must have ended without seeing the shard's epoch: under a record that
   /// leaves that alone, it took writes. Should its disk return, a briefing ends that epoch first.
   std::optional<Epoch> stalled_since(const Heap& heap, ShardIndex index) const;
-  /// Sends the published record, unless it is disputed and no server has it. It is the only way by
-  /// which a server gets one.
+  /// Sends the published record, unless it is frozen, or is disputed and no server has it. It is
+  /// the only way by which a server gets one.
   void send_record(Heap& heap, const Server& server);
 
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
-  /// For changes to anything but the name and the shards.
+  /// For changes to anything but the name and the shards. The heap must not be frozen.
   HeapRecord& edit(Heap& heap);
   /// The same, and the heap's records that are not yet published never will be.
   HeapRecord& retract(Heap& heap);
@@ -184,7 +188,8 @@ class Catalog {
   void remove(Heap& heap);
   /// The heaps that have been removed since the last call.
   std::vector<HeapId> take_removals() { return std::exchange(removals_, {}); }
-  /// Stores a record as it is, in place of any other for its heap.
+  /// Stores a record as it is, in place of any other for its heap. If that is frozen, it must
+  /// descend from the other.
   Heap& adopt(HeapRecord record, Instant now);
   /// Takes the heap out of the store, and tells no server. It must have no change on its way.
   void discard(Heap& heap);
@@ -227,6 +232,7 @@ class Catalog {
 
   Roster& roster_;
   const DisputedHeaps& disputed_;
+  const FrozenHeaps& frozen_;
   Actions& actions_;
   std::mt19937_64& random_;
   std::unordered_map<HeapId, Heap> heaps_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/published_heap.hpp"
+
 namespace farheap::coordinator {
 
 bool DisputedHeaps::add(protocol::HeapRecord record) {
@@ -14,15 +16,20 @@ bool DisputedHeaps::add(protocol::HeapRecord record) {
   return is_new;
 }
 
-void DisputedHeaps::drop_unheld(Roster& roster) {
+std::vector<HeapId> DisputedHeaps::drop_unheld(Roster& roster) {
   const auto is_unheld = [&](const auto& version) {
     return std::ranges::none_of(roster.servers(), [&](const auto& entry) {
       const protocol::HeapReport* report = entry.second.report_on(version.second.heap);
       return !entry.second.given_up() && report != nullptr && report->record == version.first;
     });
   };
-  for (auto& [heap, versions] : heaps_) std::erase_if(versions, is_unheld);
-  std::erase_if(heaps_, [](const auto& entry) { return entry.second.empty(); });
+  std::vector<HeapId> dropped;
+  for (auto& [heap, versions] : heaps_) {
+    std::erase_if(versions, is_unheld);
+    if (versions.empty()) dropped.push_back(heap);
+  }
+  for (const HeapId heap : dropped) erase(heap);
+  return dropped;
 }
 
 const protocol::HeapRecord* DisputedHeaps::held_by(const Server& server, HeapId heap) const {
@@ -42,7 +49,7 @@ std::vector<HeapId> DisputedHeaps::named(const std::string& tenant, const std::s
   std::vector<HeapId> found;
   for (const auto& [heap, versions] : heaps_) {
     const protocol::HeapRecord& record = newest(heap);
-    if (record.tenant == tenant && record.name == name) found.push_back(heap);
+    if (record.tenant == tenant && protocol::shown_name(record) == name) found.push_back(heap);
   }
   return found;
 }

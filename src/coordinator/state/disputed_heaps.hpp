@@ -22,8 +22,9 @@ class DisputedHeaps {
   bool add(protocol::HeapRecord record);
   void erase(HeapId heap) { heaps_.erase(heap); }
   void clear() { heaps_.clear(); }
-  /// Forgets the records that no server holds, unless it has been given up.
-  void drop_unheld(Roster& roster);
+  /// Forgets the records that no server holds, unless it has been given up. Returns the heaps that
+  /// have none left.
+  std::vector<HeapId> drop_unheld(Roster& roster);
 
   const std::map<HeapId, Versions>& heaps() const { return heaps_; }
   bool contains(HeapId heap) const { return heaps_.contains(heap); }
@@ -31,6 +32,7 @@ class DisputedHeaps {
   const protocol::HeapRecord* held_by(const Server& server, HeapId heap) const;
   /// The listed record with the highest epoch.
   const protocol::HeapRecord& newest(HeapId heap) const;
+  /// A version's name is like "rates@3".
   std::vector<HeapId> named(const std::string& tenant, const std::string& name) const;
 
   static std::string reason_for_orphan(HeapId heap);

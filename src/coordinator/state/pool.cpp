@@ -66,7 +66,7 @@ std::uint64_t Pool::two_copies_bytes() {
 }
 
 bool Pool::confirmed(const Heap& heap) const {
-  if (!standstill.empty() || outdated.heaps().contains(heap.id()) || disputed.contains(heap.id()))
+  if (!standstill.empty() || frozen.contains(heap.id()) || disputed.contains(heap.id()))
     return false;
   return std::ranges::all_of(heap.record.servers, [&](const protocol::ServerAddress& named) {
     const Server* server = roster.find(named.server);

@@ -14,8 +14,8 @@
 #include "coordinator/state/catalog.hpp"
 #include "coordinator/state/disputed_heaps.hpp"
 #include "coordinator/state/doubt.hpp"
+#include "coordinator/state/frozen_heaps.hpp"
 #include "coordinator/state/leftovers.hpp"
-#include "coordinator/state/outdated_heaps.hpp"
 #include "coordinator/state/policy.hpp"
 #include "coordinator/state/reader_leases.hpp"
 #include "coordinator/state/refused_servers.hpp"
@@ -47,7 +47,8 @@ struct Pool {
   /// Of this leader's rolls. A server that shows it takes no more orders from an earlier leader.
   std::uint64_t term = 0;
   DisputedHeaps disputed;
-  Catalog catalog{roster, disputed, actions, random};
+  FrozenHeaps frozen;
+  Catalog catalog{roster, disputed, frozen, actions, random};
   /// Heaps with a shard in repair or on the move, or waiting for a place. Periodic work looks at
   /// these alone.
   std::set<HeapId> unsettled;
@@ -79,7 +80,8 @@ struct Pool {
   /// Heaps whose record has been replaced as a whole, and whose servers have yet to be reviewed.
   std::vector<HeapId> adopted;
   BriefedRuns briefed_runs;
-  OutdatedHeaps outdated;
+  /// The record that each owner has shown, while its heap's own was in doubt.
+  std::map<HeapId, protocol::Ownership> owners_records;
   SizeNotes sizes;
   SyncCounts sync_counts;
   ReaderLeases readers{now};

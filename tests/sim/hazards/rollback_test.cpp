@@ -167,7 +167,7 @@ TEST_F(Rollback, ToTheClaimOfAPausedLeaderDoesNotLetItUndoItsSuccessor) {
   audit(sim);
 }
 
-TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
+TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasFencesItBeforeItsEpochIsUsedAgain) {
   start({.servers = 7, .coordinators = 2, .shards = 1});
   const std::size_t first = leader();
   backup = sim.etcd;
@@ -190,19 +190,15 @@ TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasUsesNoEpochTwice) {
   sim.restore_etcd(backup);
   const protocol::Epoch lost = owner->record().epoch;
   ASSERT_LT(sim.record().epoch, lost);
-  std::vector<protocol::HeapRecord> stored;
-  sim.network.after_each_frame([&] {
-    if (stored.empty() || stored.back() != sim.record()) stored.push_back(sim.record());
-  });
-  ASSERT_TRUE(eventually([&] { return sim.record().epoch > lost; }));
-  put(0);
+  const protocol::Epoch lost_owner = owner->record().owner_epoch;
+  sim.network.after_each_frame(
+      [&] { EXPECT_TRUE(sim.record().epoch < lost || sim.record().owner_epoch > lost_owner); });
+  ASSERT_TRUE(eventually([&] { return sim.record().epoch >= lost; }));
+  EXPECT_EQ(await(owner->write({{0, 100}})), Outcome::kFenced);
   sim.network.after_each_frame({});
-  // The move goes on, so the store's next record may still be on its way to the owner.
-  EXPECT_GT(owner->record().epoch, lost);
-  EXPECT_THAT(stored, ::testing::Contains(owner->record()));
-  EXPECT_THAT(protocol::lineage_of(sim.record(), owner->record()),
-              ::testing::AnyOf(protocol::Lineage::kSame, protocol::Lineage::kDescendant));
-  EXPECT_TRUE(eventually([&] { return owner->record() == sim.record(); }));
+  reopen();
+  put(0);
+  read_all();
   heal();
   sim.start_coordinator(first);
   audit(sim);

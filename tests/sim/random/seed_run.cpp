@@ -10,6 +10,7 @@
 #include "sim/audit.hpp"
 #include "sim/random/cloners.hpp"
 #include "sim/random/content_watch.hpp"
+#include "sim/random/forced_recovery.hpp"
 #include "sim/random/hasty_operator.hpp"
 #include "sim/random/health_watch.hpp"
 #include "sim/random/known_bugs.hpp"
@@ -166,8 +167,10 @@ SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mo
   const bool met_known_bug = has_old_disk && expect_unnoted_saves_lost(simulation, nemesis);
   const bool needed_operator =
       mode.disks ? simulation.give_up_lost_disks() : simulation.forget_the_dead();
+  simulation.give_up_frozen_heap();
   if (protocol::is_sealed(simulation.record())) {
-    if (!has_old_disk) world.violate("the heap was sealed, though no shard rested on an old disk");
+    if (!has_old_disk && !simulation.has_sealed_a_frozen_heap)
+      world.violate("the heap was sealed, though no shard rested on an old disk");
     audit_sealed_heap(simulation, nemesis);
     if (!mode.trusts_copies) contents.report();
     return {.violations = world.violations(), .faults = nemesis.faults(), .needed_operator = true};
@@ -207,7 +210,8 @@ SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mo
 
 SeedResult run_seed(std::uint64_t seed, const Mode& mode) {
   Simulation simulation(seed);
-  SeedResult result = run_faults(simulation, seed, mode);
+  SeedResult result = mode.forced_recoveries ? run_forced_recoveries(simulation, mode)
+                                             : run_faults(simulation, seed, mode);
   result.fingerprint = simulation.world.fingerprint();
   for (const auto& server : simulation.servers) {
     if (const auto flash = server ? server->flash_report() : std::nullopt)

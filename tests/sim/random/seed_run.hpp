@@ -38,6 +38,8 @@ struct Mode {
   bool forgets = false;
   bool accepts_losses = false;
   bool racks = false;
+  /// In place of the usual faults: forced_recovery.hpp.
+  bool forced_recoveries = false;
   bool translates = false;
   /// Servers lose their memory or their disk even with a shard's last copy.
   bool losses = false;

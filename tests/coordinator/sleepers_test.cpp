@@ -66,10 +66,12 @@ TEST_F(ForgottenWitnesses, TheHeapWaitsForItsLaterServersThoughTheyAreForgottenT
   run_for(2s);
   EXPECT_THAT(take_over().message, ::testing::HasSubstr("accept-loss"));
   set_state({3, 4}, ModelServer::State::kRunning);
-  EXPECT_EQ(take_over().record.value().owner_epoch, 3U);
+  // The last owner is silent, so the thaw fences it.
+  EXPECT_EQ(take_over().record.value().owner_epoch, 4U);
+  EXPECT_EQ(members(heap), (std::set<ServerId>{3, 4}));
 }
 
-TEST_F(ForgottenWitnesses, AnOperatorIsWarnedAndCanGoOnFromTheOlderCopies) {
+TEST_F(ForgottenWitnesses, AnOperatorIsWarnedAndCanCloneTheOlderCopies) {
   forget({3, 4});
   const nlohmann::json unwarned{{"heap", "a"}, {"announced", nlohmann::json::array()}};
   EXPECT_THAT(call("heap.accept_loss", unwarned).body, ::testing::HasSubstr("may_be_old"));
@@ -77,7 +79,8 @@ TEST_F(ForgottenWitnesses, AnOperatorIsWarnedAndCanGoOnFromTheOlderCopies) {
   EXPECT_EQ(call("heap.accept_loss", {{"heap", "a"}}).verdict, Verdict::kOk);
   restart_coordinator(0);
   run_for(2s);
-  EXPECT_EQ(take_over().verdict, Verdict::kOk);
+  EXPECT_THAT(take_over().message, ::testing::HasSubstr("is sealed"));
+  EXPECT_EQ(insist(protocol::FindHeap{.name = "a", .clone_name = "b"}).verdict, Verdict::kOk);
   EXPECT_EQ(members(heap), (std::set<ServerId>{1, 2}));
 }
 
