@@ -25,7 +25,7 @@ names a folder, it also uses two sets of files from there that are not part of t
 | `install` | Each way of getting the library, outside the checkout and without root, against a real pool; the Debian package and its units |
 | `statements` | Each statement of `tests/statements` on far and standard containers, with three compilers. It needs `build` and `newest_gcc`. |
 | `known_bugs` | Each [open bug](../../docs/internals/development.md#known-bugs), as an expected failure, on an installed copy of `build` |
-| `upgrade` | A pool of 0.6.0 with disks, a clone and an export is upgraded under load, with a server killed midway. `old_build` only builds that release from the history, so a shallow clone skips both, as does a machine that allows no network namespace. |
+| `upgrade` | A pool of 0.7.0 with disks, a clone and an export is upgraded under load, with a server killed midway. `old_build` only builds that release from the history, so a shallow clone skips both, as does a machine that allows no network namespace. |
 | `fuzz` | Each fuzzer, for a fixed number of runs from a fixed seed |
 
 A whole run goes on after a stage fails, and never retries a test. It ends with the log of each stage that failed, and each stage's result and time.

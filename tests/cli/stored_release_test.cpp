@@ -1,4 +1,4 @@
-// What release 0.6.0 stored opens whole. tests/upgrade/fixtures/make-0.6 wrote the files.
+// What a release stored opens whole. tests/upgrade/fixtures/make-stopped wrote the files.
 #include "cli/shell.hpp"
 #include "coordinator/io/etcd_client.hpp"
 #include "upgrade/fixtures/every_root.hpp"
@@ -6,14 +6,15 @@
 namespace farheap::testing {
 namespace {
 
-class Release06 : public ShellTest {
+class StoredRelease : public ShellTest, public ::testing::WithParamInterface<const char*> {
  protected:
   cluster::ClusterOptions pool_options() const override {
     return {.servers = 2, .server = {.disk = true}};
   }
 
   static std::filesystem::path stored(const std::string& name = "") {
-    return std::filesystem::path(FARHEAP_SOURCE_DIR "/tests/upgrade/fixtures/stopped-0.6") / name;
+    return std::filesystem::path(FARHEAP_SOURCE_DIR "/tests/upgrade/fixtures") /
+           (std::string("stopped-") + GetParam()) / name;
   }
 
   void restart_as_the_stored_pool() {
@@ -45,6 +46,7 @@ class Release06 : public ShellTest {
   void load_etcd() {
     coordinator::StoreRequest request{.new_claim = contents_of(stored("etcd/leader")),
                                       .identity = contents_of(stored("etcd/pool"))};
+    if (exists(stored("etcd/syncs1"))) request.sync_counts = contents_of(stored("etcd/syncs1"));
     for (const auto& file : std::filesystem::directory_iterator(stored("etcd/data/heap1"))) {
       request.writes.push_back({"heap1/" + file.path().filename().string(), contents_of(file)});
     }
@@ -56,6 +58,10 @@ class Release06 : public ShellTest {
         return false;
       }
     }));
+    // A log that is shorter than the claim says would show a restore.
+    constexpr int kStepsInStoredLog = 32;
+    for (int step = 0; step < kStepsInStoredLog; ++step)
+      etcd.apply({.expected_claim = request.new_claim, .new_claim = request.new_claim});
   }
 
   /// The second opening reads whatever the first one migrated.
@@ -73,7 +79,7 @@ class Release06 : public ShellTest {
   }
 };
 
-TEST_F(Release06, ItsExportsOpenWhole) {
+TEST_P(StoredRelease, ItsExportsOpenWhole) {
   for (const std::string name : {"closed", "crashed", "lossy"}) {
     const Outcome imported = farheap({"heap", "import", stored(name + ".farheap")});
     ASSERT_EQ(imported.status, 0) << imported.output;
@@ -81,12 +87,12 @@ TEST_F(Release06, ItsExportsOpenWhole) {
   expect_whole();
 }
 
-TEST_F(Release06, ItsStoppedPoolOpensWholeWithNoOperator) {
+TEST_P(StoredRelease, ItsStoppedPoolOpensWholeWithNoOperator) {
   ASSERT_NO_FATAL_FAILURE(restart_as_the_stored_pool());
   expect_whole();
 }
 
-TEST_F(Release06, ItsHeapsArePublishedAndReadWhole) {
+TEST_P(StoredRelease, ItsHeapsArePublishedAndReadWhole) {
   ASSERT_NO_FATAL_FAILURE(restart_as_the_stored_pool());
   for (const std::string name : {"closed", "crashed"}) {
     Heap heap = open_small_heap(name);
@@ -96,6 +102,27 @@ TEST_F(Release06, ItsHeapsArePublishedAndReadWhole) {
     EXPECT_EQ(fixture::describe(heap), contents_of(stored("whole.txt"))) << name;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Releases, StoredRelease, ::testing::Values("0.6", "0.7"));
+
+using StoredVersion = StoredRelease;
+
+TEST_P(StoredVersion, IsReadWholeAndTheNextFollowsIt) {
+  ASSERT_NO_FATAL_FAILURE(restart_as_the_stored_pool());
+  Heap table = Heap::open_published("table");
+  EXPECT_EQ(fixture::describe(table), contents_of(stored("whole.txt")));
+  open_small_heap("closed").publish("table");
+  EXPECT_EQ(table.open_newer().value().version(), 2U);
+}
+
+TEST_P(StoredVersion, ItsExportOpensWhole) {
+  const Outcome imported = farheap({"heap", "import", stored("table.farheap"), "copy"});
+  ASSERT_EQ(imported.status, 0) << imported.output;
+  Heap copy = open_small_heap("copy");
+  EXPECT_EQ(fixture::describe(copy), contents_of(stored("whole.txt")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, StoredVersion, ::testing::Values("0.7"));
 
 }  // namespace
 }  // namespace farheap::testing
