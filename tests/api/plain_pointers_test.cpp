@@ -99,6 +99,17 @@ TEST_F(PlainPointersTest, AFreeWaitsForThePointersErasure) {
   EXPECT_FALSE(dangles_after_a_crash("test"));
 }
 
+// So many moves start a barrier, which empties the list of their marks.
+TEST_F(PlainPointersTest, SoItDoesBesideManyMovesOfOwningFields) {
+  auto jobs = heap().root<Queue<Owner>>("jobs");
+  for (int job = 0; job < 1000; ++job) jobs.push_back({make_unique<int>(heap(), job)});
+  store_new_object(heap()).free();
+  while (const auto job = jobs.pop_front()) job->owned.load();
+  wait_until([&] { return !core(heap()).barrier().is_running(); });
+  index().erase(1);
+  EXPECT_FALSE(dangles_after_a_crash("test"));
+}
+
 TEST_F(PlainPointersTest, AFreeIsSavedThoughTheProgramNeverFlushes) {
   const Ptr<int> pointer = store_new_object(heap());
   pointer.free();

@@ -305,11 +305,13 @@ void OwnerMarks::hasten_barrier() {
   if (!barrier_due_ && !barrier_due_.exchange(true)) {
     unwrap(marks_).overwrite(bytes_of(period_.load()), std::nullopt, Access::kOnce).erase_last();
   }
+  const bool needs_room = pool_was_full();
   const std::size_t most =
-      pool_was_full() ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
+      needs_room ? kMostUnpaidMarks : marks_.local_budget_bytes() / kBudgetBytesPerMark;
   if (marked_ < most) return;
   if (!barrier_requested_ && !barrier_requested_.exchange(true)) {
-    unwrap(marks_).heap().start_flush();
+    runtime::OpenHeap& heap = unwrap(marks_).heap();
+    needs_room ? heap.start_flush() : heap.start_unasked_flush();
   }
   if (marked_ < 2 * most) return;
   const Instant deadline = Clock::now() + kLongestPause;

@@ -73,6 +73,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void save_all() override { barrier_.flush(); }
   void flush() override;
   void start_flush() override;
+  void start_unasked_flush() override { barrier_.start_unasked(Clock::now()); }
   void save_queued() override;
   void end_batch() override { outbox_.seal(); }
   void precede_all_with(client::WriteBatch writes) override {

@@ -90,6 +90,9 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   virtual void flush() = 0;
   /// Starts `save_all`, and does not wait for it.
   virtual void start_flush() = 0;
+  /// The same for the library's own needs. It holds back the frees whose pointers the program may
+  /// yet remove.
+  virtual void start_unasked_flush() = 0;
   /// Waits until all that `Space::save_first` has queued is saved.
   virtual void save_queued() = 0;
   /// What is queued later goes in a later batch.

@@ -77,6 +77,8 @@ class Barrier {
   void flush(const Flush& wanted = {});
   /// Starts one of `kEverything` or `kWrites`, and does not wait. The result may outlast the heap.
   std::shared_ptr<const std::atomic<Unlinks>> start(Flush::Scope scope);
+  /// Starts one that nobody has asked for, which releases no young plain free.
+  void start_unasked(Instant now);
   /// Whether the barrier that is running waits for a guard or an `update`.
   bool is_held_up() const { return waiting_for_guard_ || guard_waits_.is_held_up(); }
   [[noreturn]] static void throw_held_up_by_guard();

@@ -92,9 +92,14 @@ void Barrier::save_heap(Round& round) {
 // They take the place of those that were set aside before, which go now. What follows a free is
 // never released ahead of it, since all that was held moves together.
 void Barrier::set_aside(std::deque<ObjectList>& erasures, Instant now) {
-  erasures.swap(set_aside_);
-  set_aside_until_ = now + kTimeToUnlink;
-  if (std::ranges::all_of(erasures, &ObjectList::empty)) return;
+  const bool is_due = now >= set_aside_until_;
+  if (is_due) {
+    erasures.swap(set_aside_);
+    set_aside_until_ = now + kTimeToUnlink;
+  }
+  // An attachment may have started this barrier, to be rid of what it keeps in memory.
+  if (!is_due || std::ranges::all_of(erasures, &ObjectList::empty))
+    return host_.flush_attachments();
   save_writes({Scope::kWrites});
   follow_other_heaps(erasures);
   release(erasures);
@@ -213,6 +218,13 @@ bool Barrier::has_young_plain_free(Instant now) const {
   return plain_free_at_ && now - *plain_free_at_ < kTimeToUnlink;
 }
 
+void Barrier::start_unasked(Instant now) {
+  const auto round = std::make_shared<Round>(Flush(), listed_);
+  round->unasked_at = now;
+  const std::lock_guard lock(lock_);
+  enqueue_locked(round);
+}
+
 bool Barrier::tick(Instant now) {
   if (running_) return true;
   if (has_new_plain_free_ && has_new_plain_free_.exchange(false)) plain_free_at_ = now;
@@ -236,10 +248,7 @@ bool Barrier::tick(Instant now) {
        outbox_.copied_bytes() - copied_at_last_barrier_ >= kMostBytesBehindPlainFree)) {
     request(Scope::kEverything);
   } else if (is_due && (!awaits_unlinks || now >= set_aside_until_)) {
-    const auto round = std::make_shared<Round>(Flush(), listed_);
-    round->unasked_at = now;
-    const std::lock_guard lock(lock_);
-    enqueue_locked(round);
+    start_unasked(now);
   }
   return true;
 }
