@@ -11,7 +11,7 @@ A copy of a stored field owned nothing, and the library did not know that it exi
 ## Invariants
 
 1. While its heap is open, no owner frees an object that a local field names. The test is made in one place, where a last claim would free its object.
-2. The claim that would have done so is *inherited*. It ends with the last such field, or as the heap closes or is handed over, unless a store takes it. So an inherited claim always has a field, which every look-up checks.
+2. The claim that would have done so is *inherited*. It ends with the last such field (and [until 0.8](fields-in-guards-and-groups.md#a-close) as the heap closed or was handed over), unless a store takes it. So an inherited claim always has a field, which every look-up checks.
 3. Taking it is a move, and marks the object, since the erasure that dropped it may not be saved yet.
 4. A failed update ends only the claims that it made. Any other that it cannot give back never ends, and the update throws `UsageError`.
 

@@ -22,6 +22,7 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/owning_writes.hpp"
 #include "farheap/detail/pinned_view.hpp"
+#include "farheap/detail/showing_pin.hpp"
 #include "farheap/detail/temporaries.hpp"
 #include "farheap/detail/working_copy.hpp"
 #include "farheap/errors.hpp"
@@ -39,6 +40,7 @@ class ReadGuard {
   explicit ReadGuard(const TakePin& take_pin) : pin_(take_pin()) {
     if (!pin_) return;
     Stored<T>::check(pin_.bytes());
+    if constexpr (kShowsFields) pin_.show(&detail::list_claims<T>);
     if constexpr (!Flat<T>) view_.emplace(Stored<T>::view(pin_.bytes()));
   }
 
@@ -78,8 +80,9 @@ class ReadGuard {
  private:
   struct Nothing {};
   using View = std::remove_cvref_t<typename Stored<T>::View>;
+  static constexpr bool kShowsFields = detail::HoldsClaims<T> && (Flat<T> || Sequence<T>);
 
-  ReadPin pin_;
+  std::conditional_t<kShowsFields, detail::ShowingPin, ReadPin> pin_;
   [[no_unique_address]] std::conditional_t<Flat<T>, Nothing, std::optional<View>> view_;
 };
 

@@ -70,6 +70,8 @@ class ReadPin : detail::ReadPinState {
   /// False when the object does not exist.
   explicit operator bool() const { return data_ != nullptr; }
   std::string_view bytes() const { return {data_, size_}; }
+  /// Whether it was given a copy, as under its holder's write pin or in a group's body.
+  bool is_on_copy() const;
 
   void reset() noexcept {
     if (data_ == nullptr) return;

@@ -293,12 +293,13 @@ TEST_F(InheritedClaimsTest, ACrashThatKeepsBothElementsLeavesNeitherDangling) {
   EXPECT_TRUE(stored.payload.exists() && stored.style.exists());
 }
 
-TEST_F(InheritedClaimsTest, ACloseFreesWhatOnlyCopiesKeep) {
+TEST_F(InheritedClaimsTest, ACloseLeavesWhatOnlyCopiesKeepAndSaysSo) {
   jobs().put(1, fresh());
   const Job copy = *jobs().get(1);
   jobs().erase(1);
-  close_heap();
-  EXPECT_EQ(objects(), 0U);
+  expect_close_to_report("2");
+  EXPECT_EQ(objects(), 2U);
+  EXPECT_EQ(copy.payload.load(), 1);
 }
 
 TEST_F(InheritedClaimsTest, ACloseReportsTheOwnersThatOutlastIt) {
@@ -314,12 +315,13 @@ TEST_F(InheritedClaimsTest, ACloseReportsTheOwnersThatOutlastIt) {
 }
 
 TEST_F(InheritedClaimsTest, ACloseSaysNothingOfThoseThatLeakNothing) {
-  const Job stored = fresh();
+  Job stored = fresh();
   jobs().put(1, stored);
   const SharedPtr<int> share = jobs().get(1)->style.share();
   UniquePtr<int> released = make_unique<int>(heap(), 1);
   released.release().free();
   EXPECT_NO_THROW(close_heap());
+  stored = {};
   jobs().erase(1);
   close_heap();
   EXPECT_EQ(objects(), 0U);

@@ -95,6 +95,11 @@ class OwningValuesTest : public SmallHeapTest {
     heap().for_each_object([&](ObjectId, std::string_view) { ++count; });
     return count;
   }
+  void free_what_copies_keep() {
+    EXPECT_THROW(heap().close(), Error);
+    close_heap();
+    Heap::collect("test", {}, kNoPointersElsewhere);
+  }
   /// Fills a new container of each kind with notes.
   template <class Open>
   auto fill_all(Open open) {
@@ -147,7 +152,7 @@ TEST_F(OwningValuesTest, ACopyOwnsNothing) {
 
   const Note stale = std::exchange(stored, {});
   map.erase(1);
-  close_heap();
+  free_what_copies_keep();
   map = heap().root<Notes>("map");
   EXPECT_THROW(stale.style.share(), NotFound);
   EXPECT_THROW(map.put(1, stale), UsageError);
@@ -189,7 +194,7 @@ TEST_F(OwningValuesTest, ACopyThatAGuardStoresNeverDangles) {
   map.put(3, note(3));
   const Note stale = *map.get(3);
   map.erase(3);
-  close_heap();
+  free_what_copies_keep();
   map = heap().root<Notes>("map");
   copy_in_place(map.find_for_write(3), stale);
   EXPECT_FALSE(map.get(3)->text || map.get(3)->style);

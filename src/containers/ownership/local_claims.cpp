@@ -10,7 +10,6 @@
 #include <mutex>
 #include <optional>
 #include <utility>
-#include <vector>
 
 #include "base/check.hpp"
 #include "base/fork.hpp"
@@ -20,10 +19,7 @@
 #include "containers/ownership/moved_from.hpp"
 #include "containers/ownership/open_build.hpp"
 #include "farheap/detail/codec_calls.hpp"
-#include "farheap/ptr.hpp"
-#include "runtime/catalog/catalog.hpp"
-#include "runtime/interface/open_heap.hpp"
-#include "runtime/interface/space.hpp"
+#include "runtime/interface/caller.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -71,6 +67,19 @@ struct LocalClaimShard {
     const detail::Claim& claim = found->second;
     return claim.sharing == like.sharing && claim.opening == like.opening ? found : inherited.end();
   }
+  /// A close reports these, as it does any claim that is not stored.
+  void add_inherited(const detail::Claim& claim) {
+    // Another is void, or would free it again.
+    if (const auto other = inherited.find(claim.id); other != inherited.end())
+      take_inherited(other);
+    inherited.emplace(claim.id, claim);
+    detail::count_unstored_claims(claim.id, claim.opening, 1);
+  }
+  detail::Claim take_inherited(Inherited::iterator found) {
+    const detail::Claim claim = inherited.extract(found).mapped();
+    detail::count_unstored_claims(claim.id, claim.opening, -1);
+    return claim;
+  }
 
   std::array<FieldLane, kLanesOfShard> lanes;
   /// Each of these objects has a field above. Any lane's lock is enough to read it.
@@ -94,18 +103,6 @@ void enter_local_field(ObjectId object, LocalField entry, ObjectId& field) {
   const std::lock_guard lock(lane.lock);
   std::swap(lane.fields[key_of_field(field)], entry);
   field.number |= detail::kLocalBit;
-}
-
-void end_inherited_claims(detail::Opening opening) {
-  std::vector<detail::Claim> claims;
-  for (LocalClaimShard& shard : per_process<LocalClaimShards>()) {
-    const std::lock_guard lock(shard);
-    absl::erase_if(shard.inherited, [&](const auto& entry) {
-      if (entry.second.opening == opening) claims.push_back(entry.second);
-      return entry.second.opening == opening;
-    });
-  }
-  detail::give_up_quietly(claims);
 }
 
 }  // namespace
@@ -145,6 +142,8 @@ void attach_local_claim(std::shared_ptr<LocalClaim> local, ObjectId& field, Fiel
 
 void attach_name(ObjectId object, ObjectId& field, FieldAge age) {
   enter_local_field(object, {nullptr, age}, field);
+  const runtime::Caller* const caller = runtime::running_caller;
+  if (caller != nullptr && caller->group() != nullptr) caller->group()->note_named_object();
 }
 
 std::optional<LocalField> find_local_field(const ObjectId& field) {
@@ -174,7 +173,7 @@ std::shared_ptr<LocalClaim> detach_local_claim(ObjectId& field) {
   auto found = lane.fields.extract(key_of_field(field));
   if (found.empty()) return nullptr;
   if (shard.inherited.contains(field) && shard.few_fields_on(field) == 0) {
-    const detail::Claim claim = shard.inherited.extract(field).mapped();
+    const detail::Claim claim = shard.take_inherited(shard.inherited.find(field));
     lock.unlock();
     detail::give_up_quietly(claim);
   }
@@ -212,12 +211,10 @@ bool try_leave_to_heirs(const detail::Claim& claim) {
   if (shard.few_fields_on(claim.id) == 0) return false;
   lock.unlock();
   pause_point("owners.inheriting");
-  runtime::PendingFrees& frees =
-      unwrap(detail::objects_of(claim.id.heap)).heap().catalog().pending_frees();
   lock.lock();
-  if (!frees.may_inherit(&end_inherited_claims) || shard.few_fields_on(claim.id) == 0) return false;
+  if (shard.few_fields_on(claim.id) == 0) return false;
   any_local_claim_made = true;
-  shard.inherited.insert_or_assign(claim.id, claim);  // Another is void, or would free it again.
+  shard.add_inherited(claim);
   return true;
 }
 
@@ -233,7 +230,7 @@ bool try_take_inherited(const detail::Claim& like) {
   const auto found = shard.find_inherited(like);
   if (found == shard.inherited.end()) return false;
   FARHEAP_CHECK(shard.few_fields_on(like.id) != 0);
-  shard.inherited.erase(found);
+  shard.take_inherited(found);
   return true;
 }
 

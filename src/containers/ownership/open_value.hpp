@@ -25,6 +25,7 @@
 #include "containers/ownership/open_claims.hpp"
 #include "containers/ownership/owner_marks.hpp"
 #include "containers/ownership/shared_counts.hpp"
+#include "containers/ownership/shown_values.hpp"
 #include "containers/ownership/update_copies.hpp"
 #include "farheap/detail/claims.hpp"
 #include "farheap/detail/whole_call.hpp"
@@ -89,6 +90,7 @@ class OpenValue {
   void replaces(std::string_view old_value, detail::ListClaims list) {
     old_.clear();
     list(old_value, old_);
+    if (!old_.empty()) name_in_own_guards(old_value);
     std::ranges::sort(old_, {}, claim_key);
     fates_.assign(old_.size(), Fate::kDropped);
     if (holder_ != nullptr) open_.make_room_to_release(old_.size(), *holder_);

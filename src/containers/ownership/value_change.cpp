@@ -21,6 +21,7 @@
 #include "farheap/detail/claims.hpp"
 #include "farheap/errors.hpp"
 #include "farheap/ptr.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/unseen_failures.hpp"
@@ -61,11 +62,27 @@ bool try_carry_over(OwnerMarks& marks, ObjectId id) {
   return true;
 }
 
+// A copy inherits when its object's holder is freed, and the background frees a remote one. So a
+// copy that would be refused waits for that, or the answer would depend on eviction.
+bool inherits(const ObjectId& field, const Claim& claim) {
+  if (containers::has_inherited(claim)) return true;
+  if (claim.sharing == Sharing::kShared || claim.opening == kNotOpen) return false;
+  const std::optional<containers::LocalField> local = containers::find_local_field(field);
+  if (!local || local->holds_claim() || OpenValue::holder_of(claim) != nullptr) return false;
+  if (const auto open = OpenClaims::find(); open && open->will_release(claim)) return false;
+  if (is_of_another_copy(claim.id) || OwnerMarks::of_heap(claim.id.heap).carried().is_migrating())
+    return false;
+  unwrap(objects_of(claim.id.heap)).heap().catalog().await_pending_frees_until([&] {
+    return containers::has_inherited(claim);
+  });
+  return containers::has_inherited(claim);
+}
+
 // Gives the field the claim that it has inherited, unless it can have another. That claim has left
 // a value whose erasure may not be saved yet, so this is a move.
 void take_inheritance(const AnyOwningField& field, OpenClaims::Change change) {
   const Claim& claim = field.claim;
-  if (!may_have_claim(*field.content) || !containers::has_inherited(claim)) return;
+  if (!may_have_claim(*field.content) || !inherits(*field.content, claim)) return;
   const auto own = containers::find_local_claim(*field.content);
   if ((own && own->state() == LocalClaim::State::kHeld) || OpenValue::holder_of(claim)) return;
   OpenClaims::mark(claim.id, change, /*is_from_home=*/true);
@@ -110,7 +127,7 @@ void check_can_adopt(const ObjectId& field, Sharing sharing, OpenClaims& open) {
   const Claim claim{object_of(field), sharing, opening_of(field.heap)};
   const auto local = containers::find_local_claim(field);
   if (local && local->state() == LocalClaim::State::kHeld) return check_not_void(local->claim());
-  if (containers::has_inherited(claim)) return;
+  if (inherits(field, claim)) return;
   if (OpenValue::holder_of(claim) != nullptr || open.will_release(claim)) return;
   if (is_of_another_copy(claim.id)) return;
   open.extend_migrations_to(claim.id);

@@ -97,6 +97,9 @@ class Catalog final : public CatalogHooks {
   PendingFrees& pending_frees() { return pending_frees_; }
   /// Waits for the frees that are pending now, unless the caller's guard could be in their way.
   void await_pending_frees();
+  /// The same until `is_enough`, for a caller that may be writing. It gives up only on frees that
+  /// may be waiting for that write.
+  void await_pending_frees_until(FunctionRef<bool()> is_enough);
   HintRoom& hint_room() override { return hint_room_; }
   UnfinishedClears& unfinished_clears() { return unfinished_clears_; }
 

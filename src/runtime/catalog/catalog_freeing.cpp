@@ -193,12 +193,11 @@ void Catalog::finish() {
   if (!live_owning_temporaries().empty()) reach_pool(heap_, objects_);
 }
 
-// The next owner frees the temporaries themselves, but does not know their types. What only copies
-// of fields have kept goes too.
+// The next owner frees the temporaries themselves, but does not know their types.
 void Catalog::end_live_temporaries() noexcept {
   const ErrorsUnheard by_the_caller;
   const std::vector<std::shared_ptr<Space>> owning = live_owning_temporaries();
-  if (owning.empty() && !pending_frees_.may_have_inherited()) return;
+  if (owning.empty()) return;
   objects_.begin_ending();
   for (const std::shared_ptr<Space>& space : owning) space->begin_ending();
   const auto await_frees = [this] {
@@ -208,17 +207,14 @@ void Catalog::end_live_temporaries() noexcept {
     if (!Caller::is_on_background_thread()) heap_.wait_for_pool([this] { return is_idle(); });
   };
   try {
-    pending_frees_.end_inherited(heap_.opening());
     for (const std::shared_ptr<Space>& space : owning) {
       pause_point("temporary.freeing");
       free_owned_or_leak(space->id(), *space);
       await_frees();
     }
-    if (owning.empty()) await_frees();
     heap_.save_all();
   } catch (...) {
-    owning.empty() ? pending_frees_.note_failure({}, what_is_thrown())
-                   : leak_owned(owning.back()->id(), what_is_thrown());
+    leak_owned(owning.back()->id(), what_is_thrown());
   }
 }
 

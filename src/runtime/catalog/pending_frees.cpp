@@ -8,6 +8,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/pause_point.hpp"
 #include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/catalog/catalog.hpp"
@@ -132,16 +133,6 @@ bool PendingFrees::has_removed_temporaries(std::uint64_t first_added) const {
   return temporaries_.empty() || temporaries_.front().second >= first_added;
 }
 
-bool PendingFrees::may_inherit(EndInherited end) {
-  end_inherited_ = end;
-  return !has_ended_inherited_;
-}
-
-void PendingFrees::end_inherited(detail::Opening opening) {
-  has_ended_inherited_ = true;
-  if (const EndInherited end = end_inherited_) end(opening);
-}
-
 void PendingFrees::note_failure(ObjectId id, std::string_view cause) {
   const std::lock_guard lock(mutex_);
   if (failures_++ != 0) return;
@@ -223,6 +214,27 @@ void Catalog::await_pending_frees() {
     heap_.wait_for_task([&] { return pending_frees_.ended() != ended; },
                         &pending_frees_.guard_waits());
   }
+}
+
+void Catalog::await_pending_frees_until(FunctionRef<bool()> is_enough) {
+  const bool is_writing = Caller::current().write_pins() != 0;
+  const bool is_guarding = heap_.is_guarded_by_caller();
+  const auto must_stop = [&] {
+    return is_enough() || (is_writing && pending_frees_.has_awaited()) ||
+           (is_guarding && pending_frees_.guard_waits().is_held_up());
+  };
+  const auto await = [&](FunctionRef<bool()> is_done) {
+    while (!is_done() && !must_stop()) {
+      pause_point("frees.awaited");
+      heap_.wait_for_task([&, ended = pending_frees_.ended()] {
+        return pending_frees_.ended() != ended || is_done() || must_stop();
+      });
+    }
+  };
+  const std::uint64_t temporaries = pending_frees_.temporaries_added();
+  await([&] { return pending_frees_.has_removed_temporaries(temporaries); });
+  const std::uint64_t added = pending_frees_.added();
+  await([&] { return pending_frees_.ended() >= added; });
 }
 
 }  // namespace farheap::runtime

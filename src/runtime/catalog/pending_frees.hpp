@@ -29,7 +29,6 @@ class PendingFrees {
   using EndClaims = void (*)(std::vector<detail::Claim>& claims, const Catalog& catalog);
   /// Waits until some claims may end, and returns them. It throws nothing.
   using AwaitClaims = std::function<std::vector<detail::Claim>()>;
-  using EndInherited = void (*)(detail::Opening opening);
 
   explicit PendingFrees(Catalog& catalog) : catalog_(catalog) {}
 
@@ -57,12 +56,6 @@ class PendingFrees {
   bool has_temporaries() const { return has_temporaries_; }
   std::uint64_t temporaries_added() const;
   bool has_removed_temporaries(std::uint64_t first_added) const;
-
-  /// Call it before local fields inherit a claim. False once the heap is ending, and until then it
-  /// remembers how to end all such claims.
-  bool may_inherit(EndInherited end);
-  bool may_have_inherited() const { return end_inherited_ != nullptr; }
-  void end_inherited(detail::Opening opening);
 
   /// A free has been given up, so the object and what it owns stay in the pool.
   void note_failure(ObjectId id, std::string_view cause);
@@ -103,8 +96,6 @@ class PendingFrees {
   bool running_ = false;
   std::uint64_t failures_ = 0;
   std::string first_failure_;
-  std::atomic<EndInherited> end_inherited_{nullptr};
-  std::atomic<bool> has_ended_inherited_{false};
   std::atomic<std::uint64_t> added_{0};
   std::atomic<std::uint64_t> ended_{0};
   GuardWaits guard_waits_;

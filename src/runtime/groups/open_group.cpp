@@ -76,6 +76,8 @@ bool OpenGroup::try_once(FunctionRef<void()> body) {
     caller_.set_group(nullptr);
     if (is_overtaken_) return false;
     if (failure_) std::rethrow_exception(failure_);
+    // A read that kept no pin may have lost its value's objects before it could name them.
+    if (plain_.has_unpinned_reads && plain_.has_named_object && is_outdated()) return false;
     if (has_changes_) commit();
   } catch (...) {
     if (!is_overtaken_) throw;

@@ -96,6 +96,7 @@ class OpenGroup final : public GroupHooks {
 
   void wait_for_holder(FunctionRef<bool()> ready) override;
   void step_out(FunctionRef<void()> step) override;
+  void note_named_object() override { plain_.has_named_object = true; }
   /// For a call that threw halfway: the group throws this, even if the body catches it.
   void fail(std::exception_ptr error) { failure_ = std::move(error); }
   /// The body starts again unless this is true just before the changes, with all pins held.
@@ -133,6 +134,7 @@ class OpenGroup final : public GroupHooks {
     bool is_reading = false;
     std::size_t pinned_bytes = 0;
     bool has_unpinned_reads = false;
+    bool has_named_object = false;
     /// The body must start again, but has not been told.
     bool is_behind = false;
     /// The group has gone on to lock what one of them had only shared.

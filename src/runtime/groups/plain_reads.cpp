@@ -81,6 +81,7 @@ std::optional<std::string_view> OpenGroup::read_unpinned(Space& space, std::stri
   watch().add_read(space.hash(key));
   if (!peek(space, key, [this](std::string_view bytes) { plain_.copy = bytes; }))
     return std::nullopt;
+  pause_point("group.read_unpinned");
   return plain_.copy;
 }
 

@@ -534,6 +534,10 @@ WritePin ObjectSpace::write(std::string_view key, Access access) const {
   return runtime::core_in_turn(*this, key).write(key, access);
 }
 
+bool ReadPin::is_on_copy() const {
+  return data_ != nullptr && table_ != nullptr && table_->entry(slot_).is_snapshot();
+}
+
 void ReadPin::release() const noexcept {
   table_ == runtime::running_caller ? table_->end_read(slot_) : table_->end_read_as_visitor(slot_);
 }

@@ -32,6 +32,8 @@ class GroupHooks {
   virtual void wait_for_holder(FunctionRef<bool()> ready) = 0;
   /// For a read in the body that must save writes first. It runs as if no group were open.
   virtual void step_out(FunctionRef<void()> step) = 0;
+  /// The body has a copy of an owning field, which is sound only if its element is unchanged.
+  virtual void note_named_object() = 0;
 };
 
 /// Null until the thread has made its first call, and while a pipeline's visitor runs.
