@@ -17,7 +17,7 @@ An object whose value has spilled is a *stub*: its header and key, 32 B with a k
 | How does a reader wait? | `Lane::load` gives an ordinary object, or null. The reader steps back and looks the key up again later. So a reply is encoded by the code that it always was, and `visit_value` checks that it never meets a stub. | A type for loaded objects, which would have touched every caller and test. |
 | Is a stub sound? | Until a read of it fails. That sets a mark, and today's mending does the rest. | |
 | A drive that hangs | After 0.5 to 1 s, readers are sent to the other copy. After 5 s in which no write ends, or every write fails, the server counts as full once its memory is, so its copies move. | Exiting: a stall that two servers share would lose both copies. |
-| A drive that fails | The server exits once 32 stretches in a row have failed for the first time, with no sound read meanwhile. | |
+| A drive that fails | It counts as failing once 32 stretches in a row have failed for the first time, with no sound read meanwhile. In 0.7 the server then exited. [It now reports that](drive-errors.md). | |
 | How does a program know? | A mark in the IDs of the server's channels. | A mark in the server's ID, which a `data_dir` fixes for good. |
 
 The ledger scales the memory that cannot spill up to the capacity, so `PoolFull` comes in time for values under 64 B too.

@@ -127,14 +127,17 @@ std::string describe(const Json& status) {
   Table servers{
       {"SERVER", "ID", "STATE", "DOMAIN", "USED", "FULL", "SHARDS", "READS/S", "WRITES/S", "BUSY"}};
   for (const Json& server : status["servers"]) {
-    servers.push_back({text_of(server["address"]), text_of(server["id"]),
-                       text_of(server["state"]) + (server["draining"] == true ? ", draining" : "") +
-                           (server.value("awaited", false) ? ", awaited" : "") +
-                           (server.value("avoided", false) ? ", avoided" : ""),
-                       text_of(server["failure_domain"]), size_of(server["used_bytes"]),
-                       percent_of(server["used_bytes"], server["capacity_bytes"]),
-                       text_of(server["shards"]), text_of(server["reads_per_s"]),
-                       text_of(server["writes_per_s"]), text_of(server["busy_percent"]) + "%"});
+    servers.push_back(
+        {text_of(server["address"]), text_of(server["id"]),
+         text_of(server["state"]) + (server["draining"] == true ? ", draining" : "") +
+             (server.value(Json::json_pointer("/flash/has_failed"), false) ? ", flash failed"
+                                                                           : "") +
+             (server.value("awaited", false) ? ", awaited" : "") +
+             (server.value("avoided", false) ? ", avoided" : ""),
+         text_of(server["failure_domain"]), size_of(server["used_bytes"]),
+         percent_of(server["used_bytes"], server["capacity_bytes"]), text_of(server["shards"]),
+         text_of(server["reads_per_s"]), text_of(server["writes_per_s"]),
+         text_of(server["busy_percent"]) + "%"});
   }
   if (std::ranges::any_of(status["servers"], has_disk)) {
     auto row = servers.begin();

@@ -141,9 +141,11 @@ struct FlashReport {
   // Totals since the start.
   std::uint64_t reads = 0;
   std::uint64_t written_bytes = 0;
+  /// Reads have failed or hung for seconds, so no copy here can be counted on. That may pass.
+  bool has_failed = false;
   FARHEAP_NUMBERED_FIELDS(field<1>(memory_bytes), field<2>(memory_used_bytes),
                           field<3>(spilled_bytes), field<4>(preferred_objects), field<5>(reads),
-                          field<6>(written_bytes))
+                          field<6>(written_bytes), field<7>(has_failed))
 };
 
 /// Sent every interval, and early (within about 10 ms) when a fill ends, an owner's last stream

@@ -37,6 +37,27 @@ class ServerWithDisk : public ShellTest {
     EXPECT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
     expect_filled(300);
   }
+
+  void expect_to_hand_on_last_copies_despite(const char* fault, const char* logged) {
+    const std::filesystem::path faults = pool().data_dir(0) / "faults";
+    std::filesystem::create_directory(faults);
+    pool().restart(NodeKind::kServer, 0);
+    ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults); }));
+    pool().wait_until([](const auto& now) { return now.servers_up == 3; });
+    fill(1000);
+    close_heap();
+    pool().wait_until_healthy();
+    pool().kill(NodeKind::kCoordinator, 0);
+    std::ofstream(faults / fault).close();
+    pool().kill(NodeKind::kServer, 1);
+    pool().replace_disk(1);
+    pool().restart(NodeKind::kServer, 1);
+    pool().restart(NodeKind::kCoordinator, 0);
+    ASSERT_TRUE(eventually([&] { return server_log().find(logged) != std::string::npos; }));
+    pool().ask_to_stop(NodeKind::kServer, 0);
+    ASSERT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
+    expect_filled(1000);
+  }
 };
 
 TEST_F(ServerWithDisk, StopsThoughItsDiskHasFailed) {
@@ -44,25 +65,11 @@ TEST_F(ServerWithDisk, StopsThoughItsDiskHasFailed) {
 }
 
 TEST_F(ServerWithDisk, HandsOnTheLastCopiesThoughItsDiskHasFailed) {
-  const std::filesystem::path faults = pool().data_dir(0) / "faults";
-  std::filesystem::create_directory(faults);
-  pool().restart(NodeKind::kServer, 0);
-  ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults); }));
-  pool().wait_until([](const auto& now) { return now.servers_up == 3; });
-  fill(1000);
-  close_heap();
-  pool().wait_until_healthy();
-  pool().kill(NodeKind::kCoordinator, 0);
-  std::ofstream(faults / "failing-sync").close();
-  pool().kill(NodeKind::kServer, 1);
-  pool().replace_disk(1);
-  pool().restart(NodeKind::kServer, 1);
-  pool().restart(NodeKind::kCoordinator, 0);
-  ASSERT_TRUE(
-      eventually([&] { return server_log().find("disk has failed") != std::string::npos; }));
-  pool().ask_to_stop(NodeKind::kServer, 0);
-  ASSERT_TRUE(eventually([&] { return pool().exit_status(NodeKind::kServer, 0) == 0; }));
-  expect_filled(1000);
+  expect_to_hand_on_last_copies_despite("failing-sync", "disk has failed");
+}
+
+TEST_F(ServerWithDisk, HandsOnTheLastCopiesThoughItsDiskIsFull) {
+  expect_to_hand_on_last_copies_despite("full", "is full: this server");
 }
 
 TEST_F(ServerWithDisk, StopsThoughItsDiskIsFull) {

@@ -49,7 +49,25 @@ class Flash : public ReplicaTest {
     return *table.find(table.hash_of(key), key);
   }
   Lane& lane() { return server(1).holdings.store().lane(0); }
-  bool has_failed() { return server(1).holdings.store().flash()->has_failed(); }
+  bool is_failing() { return server(1).holdings.store().flash()->is_failing(); }
+  /// Reads one value after another, until the server stops blaming the values.
+  void fail_drive() {
+    server(1).flash->fails_reads = true;
+    for (const auto& [key, value] : model_) {
+      if (first_.status_of(protocol::Read{0, kContainer, key}) == DataStatus::kNotServed) return;
+    }
+    FAIL() << "it has given every value as corrupt";
+  }
+  /// Server 3 takes the place of server 2, which has died.
+  void begin_repair() {
+    set_members({{1}, filling(3, 1)});
+    publish();
+  }
+  void end_repair() {
+    ASSERT_EQ(fill_state(3), protocol::FillState::kDone);
+    set_members({{1}, {3}});
+    publish();
+  }
   void damage_each(std::size_t step, std::size_t end_key) {
     for (std::size_t key = 0; key < end_key; key += step)
       ++server(1).flash->value_of(stored(std::to_string(key)))[100];
@@ -59,9 +77,10 @@ class Flash : public ReplicaTest {
     for (const auto& [key, value] : model_) lane().read_record(stored(key), access);
     lane().flash()->reader.poll();
   }
-  bool reads_sound(const std::string& key) {
+  bool reads_sound(const std::string& key) { return reads_sound(first_, key); }
+  static bool reads_sound(TestOwner& owner, const std::string& key) {
     const auto object =
-        first_.ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, key}).object.value();
+        owner.ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, key}).object.value();
     return object.checksum == protocol::object_checksum(kHeap, kContainer, key, object.value);
   }
 
@@ -144,17 +163,69 @@ TEST_F(Flash, AValueComesBackOnceTheDriveGivesIt) {
   save(0, 10, 256);
   server(1).flash->fails_reads = true;
   for (int i = 0; i < 500; ++i) ASSERT_FALSE(reads_sound("3"));
-  EXPECT_FALSE(has_failed());
+  EXPECT_FALSE(is_failing());
   server(1).flash->fails_reads = false;
   run_for(1s);
   expect_all(first_);
 }
 
-TEST_F(Flash, ADriveThatGivesNothingHasFailed) {
+TEST_F(Flash, ADriveThatGivesNothingIsReportedForAsLongAsThatLasts) {
   save(0, 50, 40'000);
-  server(1).flash->fails_reads = true;
-  for (const auto& [key, value] : model_) EXPECT_FALSE(reads_sound(key));
-  EXPECT_TRUE(has_failed());
+  fail_drive();
+  run_for(1s);
+  EXPECT_FALSE(report(1).has_failed);
+  run_for(5s);
+  EXPECT_TRUE(report(1).has_failed);
+  server(1).flash->fails_reads = false;
+  run_for(3s);
+  EXPECT_FALSE(report(1).has_failed);
+  expect_all(first_);
+}
+
+TEST_F(Flash, NothingSpillsToADriveThatCannotBeRead) {
+  save(0, 50, 40'000);
+  fail_drive();
+  save(50, 10, 256);
+  run_for(1s);
+  EXPECT_EQ(report(1).spilled_bytes, 50U * 40'000);
+}
+
+TEST_F(Flash, ARepairWaitsForADriveThatGivesNothing) {
+  save(0, 50, 40'000);
+  fail_drive();
+  begin_repair();
+  run_for(40s);
+  EXPECT_NE(fill_state(3), protocol::FillState::kDone);
+  server(1).flash->fails_reads = false;
+  run_for(5s);
+  end_repair();
+  TestOwner third = owner_at(3);
+  expect_all(third);
+}
+
+TEST_F(Flash, ARepairAsksAgainForWhatAPageDidNotGive) {
+  save(0, 100, 1000);
+  server(1).flash->bad_place = stored("50").record().value().place;
+  begin_repair();
+  run_for(10s);
+  EXPECT_EQ(fill_state(3), protocol::FillState::kRunning);
+  server(1).flash->bad_place.reset();
+  run_for(3s);
+  end_repair();
+  TestOwner third = owner_at(3);
+  expect_all(third);
+}
+
+TEST_F(Flash, APageThatStaysBadCostsARepairOnlyItsOwnValues) {
+  save(0, 100, 1000);
+  server(1).flash->bad_place = stored("50").record().value().place;
+  begin_repair();
+  run_for(25s);
+  end_repair();
+  TestOwner third = owner_at(3);
+  const auto is_lost = [&](const auto& entry) { return !reads_sound(third, entry.first); };
+  EXPECT_THAT(std::ranges::count_if(model_, is_lost),
+              testing::AllOf(testing::Gt(0), testing::Le(6)));
 }
 
 TEST_F(Flash, ScatteredDamageIsNoFailedDriveThoughItIsWalkedAgain) {
@@ -162,7 +233,7 @@ TEST_F(Flash, ScatteredDamageIsNoFailedDriveThoughItIsWalkedAgain) {
   damage_each(10, 1000);
   for (int round = 0; round < 20; ++round) read_all(Access::kInWalk);
   EXPECT_EQ(lane().flash()->unreadable_values.get(), 100);
-  EXPECT_FALSE(has_failed());
+  EXPECT_FALSE(is_failing());
 }
 
 // They are read again, so their failures all come after the others' answers.
@@ -171,7 +242,7 @@ TEST_F(Flash, NorWhenTheDamagedValuesOfABatchEndLast) {
   damage_each(3, 200);
   for (int round = 0; round < 4; ++round) read_all(Access::kAlone);
   EXPECT_EQ(lane().flash()->unreadable_values.get(), 67);
-  EXPECT_FALSE(has_failed());
+  EXPECT_FALSE(is_failing());
 }
 
 TEST_F(Flash, NorWhenOnlyTheDamagedValuesAreAskedForAgain) {
@@ -181,7 +252,7 @@ TEST_F(Flash, NorWhenOnlyTheDamagedValuesAreAskedForAgain) {
   for (int key = 0; key < 100; ++key) ASSERT_EQ(reads_sound(std::to_string(key)), key % 2 != 0);
   lane().flash()->reader.forget();
   for (int key = 0; key < 100; key += 2) ASSERT_FALSE(reads_sound(std::to_string(key)));
-  EXPECT_FALSE(has_failed());
+  EXPECT_FALSE(is_failing());
 }
 
 TEST_F(Flash, AValueThatWasReadEarlierDoesNotVouchForTheDrive) {
@@ -189,24 +260,46 @@ TEST_F(Flash, AValueThatWasReadEarlierDoesNotVouchForTheDrive) {
   ASSERT_TRUE(reads_sound("0"));
   server(1).flash->fails_reads = true;
   for (int key = 1; key < 50; ++key) {
-    ASSERT_FALSE(reads_sound(std::to_string(key)));
+    first_.status_of(protocol::Read{0, kContainer, std::to_string(key)});
     ASSERT_TRUE(reads_sound("0"));
   }
-  EXPECT_TRUE(has_failed());
+  EXPECT_TRUE(is_failing());
 }
 
-TEST_F(Flash, AWriteThatSucceedsExcusesFailedWritesButNoFailedRead) {
-  FlashSpace& space = lane().flash()->space;
-  for (FlashSpace::Place place = 0; place < 4 * kMiB; place += 64 * kKiB) {
-    space.note_failure(place, /*is_write=*/true);
+TEST_F(Flash, AWriteThatSucceedsExcusesNoFailedRead) {
+  save(0, 50, 40'000);
+  server(1).flash->fails_reads = true;
+  for (int key = 1; key < 50; ++key) {
+    first_.status_of(protocol::Read{0, kContainer, std::to_string(key)});
     save(0, 1, 256);
   }
-  EXPECT_FALSE(has_failed());
-  for (FlashSpace::Place place = 0; place < 4 * kMiB; place += 64 * kKiB) {
-    space.note_failure(place, /*is_write=*/false);
-    save(0, 1, 256);
-  }
-  EXPECT_TRUE(has_failed());
+  EXPECT_TRUE(is_failing());
+}
+
+TEST_F(Flash, FailedWritesSayNothingAgainstWhatHasSpilled) {
+  save(0, 10, 256);
+  server(1).flash->fails_writes = true;
+  save(10, 100, 40'000);
+  for (int seconds = 0; seconds < 8; ++seconds) step(1s);
+  EXPECT_FALSE(is_failing());
+  expect_all(first_);
+}
+
+TEST_F(Flash, AReadThatHangsIsReportedAndCountedAsAnError) {
+  save(0, 10, 256);
+  server(1).flash->hangs = true;
+  lane().read_record(stored("3"), Access::kAlone);
+  run_for(3s);
+  EXPECT_FALSE(report(1).has_failed);
+  run_for(3s);
+  EXPECT_TRUE(report(1).has_failed);
+  EXPECT_EQ(lane().flash()->reader.errors(), 1U);
+  server(1).replica.on_control(protocol::WantDigest{kHeap, 0});
+  server(1).work();
+  EXPECT_FALSE(std::get<protocol::Digest>(server(1).told.back()).steady);
+  server(1).flash->hangs = false;
+  run_for(1s);
+  EXPECT_FALSE(report(1).has_failed);
 }
 
 TEST_F(Flash, ADriveThatHangsSendsReadersToTheOtherCopyAndHoldsUpNoWrite) {
@@ -344,7 +437,6 @@ TEST_F(ShortMemory, WhileItsDriveTakesNoWritesAServerIsAsFullAsItsMemory) {
   expect_all(first_);
 }
 
-// Failed writes may use the same few places again, and the drive then never counts as failed.
 TEST_F(ShortMemory, AndWhileEveryWriteFails) {
   const std::uint64_t capacity_bytes = server(1).holdings.capacity_bytes();
   server(1).flash->hangs = server(1).flash->fails_writes = true;

@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <memory>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -33,6 +34,7 @@ class MemoryFlash final : public FlashDevice {
   bool fails_reads = false;
   bool fails_writes = false;
   bool hangs = false;
+  std::optional<std::uint64_t> bad_place;  // Reads of its page fail.
   std::size_t polls_while_hung = 0;
 
  private:
@@ -49,7 +51,9 @@ class MemoryFlash final : public FlashDevice {
       for (const auto& [tag, is_write, offset, bytes] : std::exchange(added_, {})) {
         FARHEAP_CHECK(offset + bytes.size() <= device_.bytes() &&
                       (offset | bytes.size()) % kFlashPageBytes == 0);
-        const bool fails = is_write ? device_.fails_writes : device_.fails_reads;
+        const bool is_bad =
+            device_.bad_place >= offset && device_.bad_place < offset + bytes.size();
+        const bool fails = is_write ? device_.fails_writes : device_.fails_reads || is_bad;
         char* const stored = device_.bytes_.data() + offset;
         if (!fails) {
           std::memcpy(is_write ? stored : bytes.data(), is_write ? bytes.data() : stored,

@@ -19,7 +19,8 @@ Json flash_json(const std::optional<protocol::FlashReport>& flash) {
           {"spilled_bytes", flash->spilled_bytes},
           {"preferred_objects", flash->preferred_objects},
           {"reads", flash->reads},
-          {"written_bytes", flash->written_bytes}};
+          {"written_bytes", flash->written_bytes},
+          {"has_failed", flash->has_failed}};
 }
 
 Json server_json(const ServerStatus& server) {

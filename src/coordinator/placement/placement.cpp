@@ -262,7 +262,7 @@ Server* Placer::choose(ShardIndex index, const Shard& shard, ServerId leaver, st
   for (auto& [id, server] : pool_.roster.servers()) {
     if (only != 0 && id != only) continue;
     if (needs_faster && !server.disk.outpaces(pool_.roster.at(leaver).disk)) continue;
-    if (!server.audible || !server.reached || server.latest.disk_failed ||
+    if (!server.audible || !server.reached || server.has_failed_drive() ||
         may_have_been_let_go(pool_, server) || shard.find_member(id) != nullptr ||
         shard.is_set_aside(id) || !has_room(server, bytes, false) ||
         (must_be_empty && shard.holds(id)) ||

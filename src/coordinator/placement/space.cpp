@@ -297,7 +297,7 @@ Space measure_space(Roster& roster, const Server* leaver) {
     space.credit_bytes += server->latest.credit_bytes;
     // One that steps out counts until it has gone, unless another would go on the strength of that.
     const bool goes_too = leaver != nullptr && server->assigned.steps_out;
-    const bool is_useless = server->unreachable_by_own_fault || server->latest.disk_failed ||
+    const bool is_useless = server->unreachable_by_own_fault || server->has_failed_drive() ||
                             (!server->reached && server->assigned.copies == 0);
     if (server->assigned.draining || server == leaver || goes_too || is_useless) continue;
     ++space.staying_servers;

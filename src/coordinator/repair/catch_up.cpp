@@ -22,7 +22,7 @@ constexpr Duration kReadyAfterReturn = std::chrono::seconds(5);
 
 bool is_expected_back(const Server& server, Instant now) {
   if (now >= server.awaited_until || server.given_up() || server.superseded ||
-      server.assigned.draining || server.latest.disk_failed) {
+      server.assigned.draining || server.has_failed_drive()) {
     return false;
   }
   if (server.audible && server.assigned.steps_out) return true;

@@ -170,7 +170,7 @@ void Repairer::note_fills(const Server& server) {
       review(fill.heap);
     } else if (const Server* source = pool_.roster.find(fill.source);
                fill.state == FillState::kStalled && source != nullptr && source->audible &&
-               !stalls_fills(*source) && !stalls_fills(server)) {
+               !stalls_fills(*source) && !source->has_failed_flash() && !stalls_fills(server)) {
       heap->stalls[server.id()].extend(pool_.now);
       review(fill.heap);
     }

@@ -42,7 +42,7 @@ bool ShardFacts::has_stuck_check(ServerId id) const {
 bool ShardFacts::is_absent(ServerId id) const {
   const Server& holder = server(id);
   return !holder.up() || holder.unreachable_by_own_fault || holder.assigned.steps_out ||
-         holder.latest.disk_failed;
+         holder.has_failed_drive();
 }
 
 bool ShardFacts::has_failed(const Member& member) const {
@@ -54,7 +54,7 @@ bool ShardFacts::has_failed(const Member& member) const {
 bool ShardFacts::only_waits_for_disk(ServerId id) const {
   const Server& member = server(id);
   return member.disk.is_slow && (!member.up() || is_slow(id)) && !member.assigned.steps_out &&
-         !member.latest.disk_failed && !is_cut_off(id);
+         !member.has_failed_drive() && !is_cut_off(id);
 }
 
 Need ShardFacts::need_to_leave(ServerId id) const {

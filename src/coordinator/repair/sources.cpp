@@ -74,9 +74,13 @@ void choose_sources(const ShardFacts& facts, ShardPlan& plan, ServerId merger) {
     // One that was complete before the pilot would never get all that the pilot had pulled.
     const bool may_overtake =
         pilot != 0 && may_be_uneven(shard) && shard.find_member(pilot)->source != 0;
-    member.source = best_source(shard, member, [&](ServerId id) {
-      return usable(id) && (pilot == 0 || pilot == member.server || (pilot == id && !may_overtake));
-    });
+    const auto suits = [&](ServerId id) {
+      return cover.answers_pulls(id) && !shard.is_set_aside(id) &&
+             (pilot == 0 || pilot == member.server || (pilot == id && !may_overtake));
+    };
+    member.source =
+        best_source(shard, member, [&](ServerId id) { return usable(id) && suits(id); });
+    if (member.source == 0) member.source = best_source(shard, member, suits);
     // With no whole copy at hand, the members still share what has been saved since.
     for (const Member& other : shard.members) {
       if (member.source != 0 || other.source != 0 || other.complete() || !usable(other.server) ||

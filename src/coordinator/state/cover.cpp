@@ -12,6 +12,10 @@ using protocol::Member;
 using protocol::Shard;
 
 bool Cover::is_sound(ServerId id) const {
+  return answers_pulls(id) && !server(id).has_failed_flash();
+}
+
+bool Cover::answers_pulls(ServerId id) const {
   return server(id).up() && !server(id).unreachable && !doubts_copy(server(id), heap_, index_);
 }
 

@@ -27,7 +27,10 @@ class Cover {
 
   /// Whether the server is up, and nothing speaks against its copy.
   bool is_sound(ServerId id) const;
-  /// That, and the copy could be pulled from this instant. Only such a copy can replace another.
+  /// The same, but its flash may have failed. What lies in its memory can still be pulled.
+  bool answers_pulls(ServerId id) const;
+  /// It is sound, and the copy could be pulled from this instant. Only such a copy can replace
+  /// another.
   bool is_at_hand(ServerId id) const;
   /// Whether the member is complete and sound.
   bool serves(const protocol::Member& member) const;

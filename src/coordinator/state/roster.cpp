@@ -146,7 +146,12 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
       server.heaps[report.heap] = std::move(report);
     }
   }
+  const bool had_failed_flash = server.has_failed_flash();
   server.latest = std::move(heartbeat);
+  if (server.has_failed_flash() != had_failed_flash) {
+    changes_.push_back(server.id());
+    avoid(server, had_failed_flash ? "can read its flash again" : "cannot read its flash");
+  }
   server.fills_by_shard = server.latest.fills;
   std::ranges::stable_sort(server.fills_by_shard, {}, shard_named_in);
   note_restart(server, now);

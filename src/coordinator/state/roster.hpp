@@ -161,6 +161,9 @@ struct Server {
   bool has_disk() const { return protocol::has_disk(id()); }
   /// Whether its copies would outlast a stop.
   bool has_working_disk() const { return has_disk() && !latest.disk_failed; }
+  bool has_failed_flash() const { return latest.flash && latest.flash->has_failed; }
+  /// Whether it has said that its copies should go elsewhere.
+  bool has_failed_drive() const { return latest.disk_failed || has_failed_flash(); }
   /// Whether its process is certainly over.
   bool ended() const {
     return liveness == Liveness::kGone && ((ended_at && link == 0) || outlived);
@@ -171,7 +174,7 @@ struct Server {
   bool may_return() const { return !dead() && !written_off; }
   bool takes_shards() const {
     return audible && reached && !assigned.draining && !assigned.steps_out && !restarting &&
-           !latest.disk_failed;
+           !has_failed_drive();
   }
   bool is_avoided(Instant now) const { return now < avoided_until || disk_pace.is_condemned(); }
   Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }

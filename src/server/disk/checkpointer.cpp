@@ -1,8 +1,13 @@
 #include "server/disk/checkpointer.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <string>
 #include <utility>
+
+#include "base/check.hpp"
+#include "server/replica/filler.hpp"
 
 namespace farheap::server {
 namespace {
@@ -14,6 +19,8 @@ constexpr std::uint64_t kLeastStepEffortBytes = 256;
 constexpr std::size_t kStepBytes = std::size_t{24} << 10;
 constexpr std::size_t kTailEntriesPerStep = 64;
 constexpr std::size_t kFetchedObjectBytes = 8 * kCacheLineBytes;
+/// They are a second apart.
+constexpr int kLeastTriesWithoutValue = 30;
 
 }  // namespace
 
@@ -26,6 +33,8 @@ void Checkpointer::tick(Instant now) {
 bool Checkpointer::step() {
   if (!file_) return log_.wants_checkpoint() && begin();
   if (!log_.may_queue()) return false;
+  if (awaits_value_ && lane_.flash()->space.is_failing()) return end(), true;
+  awaits_value_ = false;
   if (file_->has_failed() || !next_in_tail_) return end(), true;
   const std::uint64_t before = file_->bytes();
   container_ ? write_objects(*container_) : write_tail();
@@ -92,7 +101,7 @@ std::optional<std::uint64_t> Checkpointer::write_some(protocol::ContainerId cont
     prefetch_bytes(object, std::min(object->slot_bytes(), kFetchedObjectBytes));
     bytes += object->value_bytes();
   }
-  if (const auto awaited = lane_.flash() != nullptr ? load_listed() : std::nullopt) {
+  if (const auto awaited = lane_.flash() != nullptr ? load_listed(container) : std::nullopt) {
     next = std::max(*awaited, next_hash_);
     if (listed_.empty()) return next;
   }
@@ -117,13 +126,28 @@ std::optional<std::uint64_t> Checkpointer::write_some(protocol::ContainerId cont
   return next;
 }
 
-std::optional<std::uint64_t> Checkpointer::load_listed() {
+const Object* Checkpointer::load(const Object& object, Access access) {
+  if (!object.spilled()) return &object;
+  const std::uint64_t corrupt_before = lane_.flash()->corrupt_loads;
+  const Object* loaded = lane_.load(object, access);
+  unread_count_ += lane_.flash()->corrupt_loads - corrupt_before;
+  awaits_value_ = loaded == nullptr;
+  return loaded;
+}
+
+std::optional<std::uint64_t> Checkpointer::load_listed(protocol::ContainerId container) {
   std::optional<std::uint64_t> awaited;
   for (HashedObject& found : listed_) {
     if (awaited) {
       if (!lane_.prefetch(*found.object, Access::kInWalk)) break;
-    } else if (found.object = lane_.load(*found.object, Access::kInWalk); found.object == nullptr) {
+      continue;
+    }
+    const std::size_t unread_before = unread_count_;
+    found.object = load(*found.object, Access::kInWalk);
+    if (found.object == nullptr) {
       awaited = found.hash;
+    } else if (unread_count_ != unread_before && unread_.size() < Filler::kMostMended) {
+      unread_.push_back({container, {found.hash, found.hash}, found.object->version()});
     }
   }
   // A scan lists again the strays before its start.
@@ -148,7 +172,7 @@ void Checkpointer::write_tail() {
     if (bytes >= kStepBytes) return false;
     if (entry.replaced != nullptr) {
       // NOLINTNEXTLINE(*-const-cast): only whoever pops an entry changes what it names.
-      entry.replaced = const_cast<Object*>(lane_.load(*entry.replaced, Access::kAlone));
+      entry.replaced = const_cast<Object*>(load(*entry.replaced, Access::kAlone));
       if (entry.replaced == nullptr) return false;
     }
     bytes += (kStepBytes / kTailEntriesPerStep) +
@@ -190,9 +214,39 @@ Batch& Checkpointer::begin_objects() {
   return batch;
 }
 
+// A value that neither this drive nor another copy has given for so long is lost. Waiting on would
+// only fill the disk, and so stop every heap.
+bool Checkpointer::must_await_mend(const Log::CopyName& name) {
+  return unread_count_ != 0 &&
+         (tries_without_value_[name] < kLeastTriesWithoutValue || !log_.is_outrunning());
+}
+
 void Checkpointer::end() {
-  const bool is_whole = copy().end_checkpoint() && !file_->has_failed();
-  is_whole ? file_->commit(log_.last(), copy().bytes()) : file_->give_up();
+  const Log::CopyName name{heap_->id(), shard_};
+  const bool lacks_values = std::exchange(awaits_value_, false) || must_await_mend(name);
+  const bool is_whole = copy().end_checkpoint() && !file_->has_failed() && !lacks_values;
+  if (is_whole) {
+    FARHEAP_CHECK(!container_ && !next_in_tail_);
+    file_->commit(log_.last(), copy().bytes());
+  } else {
+    file_->give_up();
+  }
+  if (lacks_values) log_.rest_from_checkpoints();
+  if (is_whole) tries_without_value_.erase(name);
+  if (unread_count_ != 0) {
+    if (is_whole || ++tries_without_value_[name] == 1) {
+      spdlog::warn(
+          "flash_file does not give {} values of shard {} of heap {:016x}, so its checkpoint {}",
+          unread_count_, shard_, heap_->id(), is_whole ? "lacks them" : "waits");
+    }
+    holdings_.fills().add(std::shared_ptr<Fill>(new Fill{.heap = heap_,
+                                                         .shard = shard_,
+                                                         .generation = copy().progress().generation,
+                                                         .only_mends = true,
+                                                         .pulled_all = true,
+                                                         .put_off = std::exchange(unread_, {})}));
+    unread_count_ = 0;
+  }
   upkeep_.offer(heap_, shard_);
   file_ = nullptr;
   heap_ = nullptr;

@@ -4,8 +4,13 @@
 // So a checkpoint shows some of the writes that came after its start. That does no harm, for the
 // same reason as in a fill: those writes are merged in again by version, and the copy forgets no
 // tombstone meanwhile. Any other change, such as a rollback or a mend, makes it start again.
+//
+// A value that flash does not give is still sound on the disk. So a checkpoint that lacks one is
+// given up, and the value is mended first.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -35,7 +40,10 @@ class Checkpointer {
   /// Returns the hash to go on from.
   std::optional<std::uint64_t> write_some(protocol::ContainerId container, Table& table);
   /// Cuts the list at a value that is on its way from flash, and returns the hash of that.
-  std::optional<std::uint64_t> load_listed();
+  std::optional<std::uint64_t> load_listed(protocol::ContainerId container);
+  /// As `Lane::load`, but it takes note of a value that cannot be read.
+  const Object* load(const Object& object, Access access);
+  bool must_await_mend(const Log::CopyName& name);
   void write_tail();
   void put(Batch& batch, protocol::ContainerId container, std::string_view key,
            const Object& object);
@@ -48,6 +56,7 @@ class Checkpointer {
   Lane& lane_;
   Outputs& outputs_;
   UpkeepQueue& upkeep_;
+  std::map<Log::CopyName, int> tries_without_value_;  // Since each copy's last checkpoint.
   Instant next_tick_;
   std::uint64_t effort_bytes_ = 0;
 
@@ -61,6 +70,9 @@ class Checkpointer {
   std::uint64_t next_hash_ = 0;
   std::optional<std::uint64_t> next_in_tail_;
   std::vector<HashedObject> listed_;
+  bool awaits_value_ = false;
+  std::size_t unread_count_ = 0;
+  std::deque<Damage> unread_;
 };
 
 }  // namespace farheap::server

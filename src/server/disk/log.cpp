@@ -242,7 +242,9 @@ void Log::write() {
 void Log::on_written(std::error_code error) {
   const bool lacks_descriptor =
       error == std::errc::too_many_files_open || error == std::errc::too_many_files_open_in_system;
-  if (lacks_descriptor || error == std::errc::no_space_on_device || error.value() == EDQUOT) {
+  const bool is_full =
+      lacks_descriptor || error == std::errc::no_space_on_device || error.value() == EDQUOT;
+  if (is_full && awaits_room_) {
     if (health_.exchange(Health::kFull) != Health::kFull) {
       spdlog::error("the {} is full: this server only serves reads until there is room",
                     lacks_descriptor ? "table of open files" : "disk");

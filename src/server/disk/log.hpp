@@ -145,6 +145,10 @@ class Log {
                  Position from = 0);
   /// A checkpoint could not be written, so none is tried for a while.
   void rest_from_checkpoints();
+  /// From now on, a full disk counts as one that has failed.
+  void stop_awaiting_room() { awaits_room_ = false; }
+  /// Whether the log is so long, for want of checkpoints, that it would fill the disk.
+  bool is_outrunning() const { return is_outrunning_.load(std::memory_order_relaxed); }
   /// For what checkpoints have handed to the disk, and what it has finished with.
   void count_queued(std::int64_t bytes);
   /// False while checkpoints are ahead of the disk, or of their pace.
@@ -232,6 +236,7 @@ class Log {
   std::atomic<bool> has_spent_segments_{false};
   std::atomic<bool> wants_checkpoint_{false};
   std::atomic<bool> is_outrunning_{false};
+  std::atomic<bool> awaits_room_{true};
   std::atomic<std::int64_t> queued_bytes_{0};
   std::atomic<std::int64_t> allowed_bytes_{0};
   std::atomic<std::uint64_t> written_bytes_{0};

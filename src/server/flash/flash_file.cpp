@@ -7,10 +7,12 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -28,9 +30,18 @@ namespace {
 /// The file's first page has only this, so that a mistyped path destroys nothing.
 constexpr std::string_view kFlashLabel = "farheap flash file: scratch space of a running server\n";
 
+/// Some file systems, such as those in user space, cannot be told not to wait. io_uring then reads
+/// in the caller's thread, which would hang with the drive.
+bool may_block_reader(int file) {
+  const Mapping page(kFlashPageBytes, Mapping::Pages::kSmall);
+  const iovec into{page.data(), kFlashPageBytes};
+  return ::preadv2(file, &into, 1, 0, RWF_NOWAIT) < 0 && errno == EOPNOTSUPP;
+}
+
 class Ring final : public FlashQueue {
  public:
-  explicit Ring(int file) : file_(file), error_(-::io_uring_queue_init(kMostUnderWay, &ring_, 0)) {}
+  explicit Ring(int file)
+      : file_(file), reads_may_block_(may_block_reader(file)), error_(open(ring_)) {}
   ~Ring() override {
     if (error_ != 0) return;
     while (!wanted_bytes_.empty()) {
@@ -51,7 +62,7 @@ class Ring final : public FlashQueue {
     request.is_write ? ::io_uring_prep_write(entry, file_, request.bytes.data(), bytes, offset)
                      : ::io_uring_prep_read(entry, file_, request.bytes.data(), bytes, offset);
     // A write updates the file's time, which can wait for the file system's journal.
-    if (request.is_write) ::io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+    if (request.is_write || reads_may_block_) ::io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     ::io_uring_sqe_set_data64(entry, request.tag);
     wanted_bytes_[request.tag] = static_cast<int>(bytes);
   }
@@ -62,16 +73,30 @@ class Ring final : public FlashQueue {
     for (io_uring_cqe* ended = nullptr; ::io_uring_peek_cqe(&ring_, &ended) == 0;) {
       const std::uint64_t tag = ::io_uring_cqe_get_data64(ended);
       const bool succeeded = ended->res == wanted_bytes_.extract(tag).mapped();
+      if (ended->res < 0 && logged_errors_.insert(-ended->res).second) {
+        spdlog::warn("a request to flash_file has failed: {}",
+                     std::generic_category().message(-ended->res));
+      }
       ::io_uring_cqe_seen(&ring_, ended);
       on_end(tag, succeeded);
     }
   }
 
  private:
+  /// A filter on system calls may allow a ring to be made, and not to be used.
+  static int open(io_uring& ring) {
+    if (const int error = -::io_uring_queue_init(kMostUnderWay, &ring, 0); error != 0) return error;
+    const int error = -::io_uring_get_events(&ring);
+    if (error != 0) ::io_uring_queue_exit(&ring);
+    return error;
+  }
+
   const int file_;
+  const bool reads_may_block_;
   io_uring ring_{};
   const int error_;
   std::map<std::uint64_t, int> wanted_bytes_;
+  std::set<int> logged_errors_;
 };
 
 void check_room(int file, const std::string& name, const struct stat& status, std::uint64_t bytes) {

@@ -61,22 +61,32 @@ void FlashSpace::release(Place place, std::size_t bytes) {
 }
 
 std::uint64_t FlashSpace::room_bytes() const {
-  if (stalled_writers_.load(std::memory_order_relaxed) != 0) return 0;
+  if (stalled_writers_.load(std::memory_order_relaxed) != 0 || is_failing()) return 0;
   return free_bytes() - std::min<std::uint64_t>(free_bytes(), reserved_blocks() * block_bytes());
 }
 
-void FlashSpace::note_success(bool is_write) {
+void FlashSpace::note_sound_read() {
   if (!has_failures_.load(std::memory_order_relaxed)) return;
   const std::lock_guard lock(mutex_);
-  std::erase_if(failed_stretches_, [&](const auto& failed) { return failed.second || !is_write; });
-  has_failures_ = !failed_stretches_.empty();
+  failed_stretches_.clear();
+  has_failures_ = false;
 }
 
-void FlashSpace::note_failure(Place place, bool is_write) {
+bool FlashSpace::note_failed_read(Place place) {
   const std::lock_guard lock(mutex_);
   has_failures_ = true;
-  failed_stretches_[place / kFailedStretchBytes] = is_write;
-  if (failed_stretches_.size() >= kMostFailedStretches) has_failed_ = true;
+  failed_stretches_.insert(place / kFailedStretchBytes);
+  if (failed_stretches_.size() < kMostFailedStretches) return false;
+  failed_stretches_.clear();
+  return true;
+}
+
+void FlashSpace::change_health(Health from, Health to) {
+  const auto change_in = [&](Health least) {
+    return (to >= least ? 1 : 0) - (from >= least ? 1 : 0);
+  };
+  failing_readers_ += change_in(Health::kFailing);
+  failed_readers_ += change_in(Health::kFailed);
 }
 
 }  // namespace farheap::server

@@ -10,13 +10,16 @@
 // 3. Each stub holds its record from its making until no lane can see it, wherever it lies: in a
 //    table, a tail or a snapshot. A block is reused only when nothing holds it. `release` checks
 //    it.
+// 4. A drive's error is a report, and not a verdict. While the drive is failing nothing more spills
+//    to it, and a value that it does not give is awaited, never passed on as corrupt. If that
+//    lasts, the leader is told, and stops counting on the copies here. The server goes on.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
-#include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "server/flash/flash_device.hpp"
@@ -78,16 +81,23 @@ class FlashSpace {
 
   std::uint64_t bytes() const { return blocks_.size() * block_bytes(); }
   std::uint64_t free_bytes() const { return free_count_.load() * block_bytes(); }
-  /// The part of that which new values may take. It is none while any writer is stalled, so that
-  /// the server counts as full once its memory is, and its copies move to others.
+  /// The part of that which new values may take. It is none while any writer is stalled or the
+  /// drive is failing, so that the server counts as full once its memory is, and its copies move to
+  /// others.
   std::uint64_t room_bytes() const;
   void add_stalled_writers(int count) { stalled_writers_ += count; }
 
-  /// A request has ended, after any retries. A write that succeeds excuses no failed read.
-  void note_success(bool is_write);
-  void note_failure(Place place, bool is_write);
-  /// So many places in a row have failed that the copies here can no longer be counted on.
-  bool has_failed() const { return has_failed_.load(std::memory_order_relaxed); }
+  /// A read has ended, after any retries.
+  void note_sound_read();
+  /// Returns true if so many places have now failed in a row that it is no mere bad patch.
+  bool note_failed_read(Place place);
+
+  /// Each reader says how the drive seems to it, and the worst counts.
+  enum class Health : std::uint8_t { kSound, kFailing, kFailed };
+  void change_health(Health from, Health to);
+  bool is_failing() const { return failing_readers_.load(std::memory_order_relaxed) != 0; }
+  /// It has been failing for seconds. That ends once the drive gives what it did not.
+  bool has_failed() const { return failed_readers_.load(std::memory_order_relaxed) != 0; }
 
  private:
   struct Block {
@@ -108,10 +118,11 @@ class FlashSpace {
   std::atomic<std::size_t> free_count_;
   std::atomic<int> stalled_writers_{0};
   std::atomic<bool> has_failures_{false};
-  std::atomic<bool> has_failed_{false};
+  std::atomic<int> failing_readers_{0};
+  std::atomic<int> failed_readers_{0};
   std::mutex mutex_;
   std::vector<std::uint32_t> free_;
-  std::map<std::uint64_t, bool> failed_stretches_;  // Whether it was a write that failed.
+  std::set<std::uint64_t> failed_stretches_;
 };
 
 }  // namespace farheap::server

@@ -1,5 +1,7 @@
 #include "server/flash/record_reader.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace farheap::server {
@@ -7,7 +9,9 @@ namespace {
 
 constexpr std::uint64_t kWalkReadBytes = std::uint64_t{32} << 10;
 constexpr std::uint8_t kMostReadAttempts = 3;
-constexpr Duration kLongestFlashRead = std::chrono::milliseconds(500);
+constexpr Duration kLookInterval = std::chrono::milliseconds(500);
+constexpr std::uint32_t kLooksUntilStalled = 2;
+constexpr std::uint32_t kLooksUntilFailed = 10;
 
 }  // namespace
 
@@ -17,6 +21,12 @@ RecordReader::RecordReader(FlashSpace& space)
 RecordReader::Result RecordReader::read(const RecordName& name, Access access,
                                         bool has_failed_before) {
   Read* read = find(name, access);
+  // A bad page must not take its neighbours along.
+  if (read != nullptr && read->state == State::kFailed && read->range != own_range(name)) {
+    if (failed_ranges_.insert(read->range).second) ++errors_;
+    access = Access::kAlone;
+    read = find(name, access);
+  }
   if (read == nullptr || read->state == State::kUnderWay) return {};
   const bool is_first_use = !std::exchange(read->is_used, true);
   const std::optional<FlashValue> value =
@@ -29,17 +39,11 @@ RecordReader::Result RecordReader::read(const RecordName& name, Access access,
     start(*read);
     return {};
   }
-  if (!value) {
-    // A failed read is made again, so it ends after the sound ones that began with it.
-    if (!has_failed_before && read->sound_reads_before == sound_reads_)
-      space_.note_failure(name.place, /*is_write=*/false);
-    failed_ranges_.insert(read->range);
-    return {Status::kUnreadable};
-  }
+  if (!value) return give_up(*read, name, has_failed_before);
   // Bytes that linger in the ring say nothing of the drive as it is now.
   if (!std::exchange(read->is_sound, true)) {
     ++sound_reads_;
-    space_.note_success(/*is_write=*/false);
+    space_.note_sound_read();
   }
   const std::uint64_t next = read->range.first + kWalkReadBytes;
   // Reading ahead must not push out the bytes that are being returned.
@@ -51,13 +55,30 @@ RecordReader::Result RecordReader::read(const RecordName& name, Access access,
   return {Status::kLoaded, *value};
 }
 
+RecordReader::Result RecordReader::give_up(const Read& read, const RecordName& name,
+                                           bool has_failed_before) {
+  // A failed read is made again, so it ends after the sound ones that began with it.
+  if (!has_failed_before && !suspect_ && read.sound_reads_before == sound_reads_ &&
+      space_.note_failed_read(name.place)) {
+    space_.hold(name.place, 1);
+    suspect_ = name;
+    set_health(std::max(health_, FlashSpace::Health::kFailing));
+  }
+  failed_ranges_.insert(read.range);
+  return {read.state == State::kFailed ? Status::kFailed : Status::kDamaged};
+}
+
+RecordReader::Range RecordReader::own_range(const RecordName& name) {
+  return {flash_page_start(name.place),
+          flash_page_end(name.place + record_bytes(name.value_bytes))};
+}
+
 RecordReader::Read* RecordReader::find(const RecordName& name, Access access) {
-  const std::uint64_t end = flash_page_end(name.place + record_bytes(name.value_bytes));
+  const Range own = own_range(name);
   const bool has_neighbours = access == Access::kInWalk && name.value_bytes < kFlashPageBytes;
-  return find_or_start(has_neighbours
-                           ? walks_range(name.place / kWalkReadBytes * kWalkReadBytes, end)
-                           : Range{flash_page_start(name.place), end},
-                       access);
+  return find_or_start(
+      has_neighbours ? walks_range(name.place / kWalkReadBytes * kWalkReadBytes, own.second) : own,
+      access);
 }
 
 // One more page has the whole of a record that starts near the end.
@@ -127,15 +148,46 @@ void RecordReader::poll() {
 }
 
 void RecordReader::tick(Instant now) {
-  if (now - watched_since_ < kLongestFlashRead) return;
+  if (now - looked_at_ < kLookInterval) return;
+  looked_at_ = now;
   poll();  // The process may have been paused.
-  is_stalled_ = is_busy() && std::ranges::any_of(recent_, [this](const Read& read) {
-                  return read.tag < watched_tag_ && read.state == State::kUnderWay;
-                });
-  if (is_stalled_) ++progress_;
+  std::uint32_t most_looks = 0;
+  for (auto read = recent_.begin(); is_busy() && read != recent_.end(); ++read) {
+    if (read->state == State::kUnderWay) most_looks = std::max(most_looks, ++read->looks);
+  }
+  is_stalled_ = most_looks >= kLooksUntilStalled;
+  try_suspect();
+  if (is_stalled_ || space_.is_failing()) ++progress_;
   for (const Range& range : std::exchange(failed_ranges_, {})) by_range_.erase(range);
-  watched_since_ = now;
-  watched_tag_ = next_tag_;
+
+  using Health = FlashSpace::Health;
+  const Health health = suspect_ ? Health::kFailing : Health::kSound;
+  set_health(std::max(most_looks, looks_at_suspect_) >= kLooksUntilFailed ? Health::kFailed
+                                                                          : health);
+}
+
+// Sound reads of other records do not clear it, since half of a stripe may be dead.
+void RecordReader::try_suspect() {
+  if (!suspect_) return;
+  const RecordName name = *suspect_;
+  ++looks_at_suspect_;
+  if (read(name, Access::kAlone, /*has_failed_before=*/true).status != Status::kLoaded) return;
+  space_.release(name.place, 1);
+  suspect_.reset();
+  looks_at_suspect_ = 0;
+}
+
+void RecordReader::set_health(FlashSpace::Health health) {
+  const FlashSpace::Health before = std::exchange(health_, health);
+  if (before == health) return;
+  space_.change_health(before, health);
+  if (health == FlashSpace::Health::kSound) {
+    spdlog::info("the drive of flash_file can be read again");
+  } else if (health == FlashSpace::Health::kFailed) {
+    ++errors_;
+    spdlog::error("reads of flash_file {}, so the pool is asked to replace this server's copies",
+                  suspect_ ? "fail" : "hang");
+  }
 }
 
 }  // namespace farheap::server

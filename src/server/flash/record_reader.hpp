@@ -24,7 +24,12 @@ class RecordReader {
  public:
   static constexpr std::size_t kBufferBytes = std::size_t{8} << 20;
 
-  enum class Status : std::uint8_t { kLoaded, kAwaited, kUnreadable };
+  enum class Status : std::uint8_t {
+    kLoaded,
+    kAwaited,
+    kDamaged,  // The drive gives other bytes.
+    kFailed,   // It gives an error.
+  };
   struct Result {
     Status status = Status::kAwaited;
     FlashValue value;  // It lasts until the next call.
@@ -44,6 +49,7 @@ class RecordReader {
   /// Changes when asking again may help.
   std::uint64_t progress() const { return progress_; }
   void note_progress() { ++progress_; }
+  /// Tells the space whether a read hangs, or the drive goes on failing.
   void tick(Instant now);
   /// A read has been under way for so long that the other copy should be asked.
   bool is_stalled() const { return is_stalled_; }
@@ -67,16 +73,21 @@ class RecordReader {
     std::uint64_t sound_reads_before = 0;
     State state = State::kUnderWay;
     std::uint8_t attempts = 0;
+    std::uint32_t looks = 0;  // So many have found it under way.
     bool is_used = false;
     bool is_sound = false;  // It has given a sound record.
   };
 
+  static Range own_range(const RecordName& name);
   Read* find(const RecordName& name, Access access);
   Range walks_range(std::uint64_t start, std::uint64_t least_end) const;
   Read* find_or_start(Range range, Access access);
   bool make_room(std::uint64_t end_position);
   void start(Read& read);
   void end(Read& read, bool succeeded);
+  Result give_up(const Read& read, const RecordName& name, bool has_failed_before);
+  void try_suspect();
+  void set_health(FlashSpace::Health health);
   char* bytes_of(const Read& read) const { return buffer_.data() + (read.position % kBufferBytes); }
 
   FlashSpace& space_;
@@ -91,9 +102,12 @@ class RecordReader {
   std::size_t bytes_under_way_ = 0;
   std::uint64_t progress_ = 0;
   std::uint64_t sound_reads_ = 0;
-  /// Every read before `watched_tag_` was under way, or had ended, at that time.
-  Instant watched_since_;
-  std::uint64_t watched_tag_ = 0;
+  /// Time is counted in looks, so that this process's own pauses blame no drive.
+  Instant looked_at_;
+  /// The record at which the drive came to count as failing. It is held until it can be read.
+  std::optional<RecordName> suspect_;
+  std::uint32_t looks_at_suspect_ = 0;
+  FlashSpace::Health health_ = FlashSpace::Health::kSound;
   bool is_stalled_ = false;
   std::atomic<std::uint64_t> reads_{0};
   std::atomic<std::uint64_t> read_bytes_{0};

@@ -106,13 +106,10 @@ void ControlLink::follow_stop_request() {
   const bool is_unwanted =
       holdings_.is_restarting() &&
       std::ranges::any_of(links_, [](const Link& link) { return !link.refusal.empty(); });
-  // It cannot ask, and its disk keeps all that it has confirmed.
-  const bool is_full = archive_ != nullptr && archive_->log().health() == Log::Health::kFull &&
-                       stop_->has_long_gone_unanswered();
   if (!replaced_.empty()) {
     stop_.reset();
     may_leave_.set_exception(std::make_exception_ptr(Error(replaced_)));
-  } else if (!ever_joined_ || is_unwanted || is_full || stop_->may_leave()) {
+  } else if (!ever_joined_ || is_unwanted || stop_->may_leave()) {
     stop_.reset();
     may_leave_.set_value();
   } else if (now - stop_logged_at_ >= kStopLogInterval) {

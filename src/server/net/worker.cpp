@@ -1,13 +1,10 @@
 #include "server/net/worker.hpp"
 
-#include <fmt/core.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <bit>
-#include <cstdio>
-#include <cstdlib>
 #include <utility>
 
 #include "base/random_id.hpp"
@@ -31,13 +28,6 @@ constexpr transport::StreamOptions kStreamOptions{.slice_bytes = 32 * kKiB};
 constexpr std::size_t kCongestedBytes = kMiB;
 // An idle worker polls one cache line for each neighbour that it may stand in for.
 constexpr std::size_t kMostNeighbours = 7;
-
-// Its copies would otherwise count as sound, and nobody would replace them.
-[[noreturn]] void end_for_failed_flash() {
-  // The log's own thread might not write it in time.
-  fmt::print(stderr, "the drive of flash_file has failed, so the server ends: replace the drive\n");
-  std::_Exit(EXIT_FAILURE);
-}
 
 }  // namespace
 
@@ -111,7 +101,7 @@ void Worker::run() {
     if (!pacer_.should_sleep()) {
       help_neighbours();
       if (pacer_.should_yield()) std::this_thread::yield();
-    } else if (replica_.awaits_flash()) {
+    } else if (replica_.awaits_flash() && !lane_.flash()->space.has_failed()) {
       std::this_thread::yield();
     } else if (port_.close()) {
       sleep();
@@ -133,7 +123,6 @@ void Worker::help_neighbours() {
 bool Worker::take_turn() {
   const Instant start = pacer_.now();
   replica_.tick(start);
-  if (lane_.flash() != nullptr && lane_.flash()->space.has_failed()) end_for_failed_flash();
   const bool streams_idle = !loop_.run_once(Duration::zero());
   if (!streams_idle) serve_reads();
   bool worked = !streams_idle;

@@ -79,6 +79,10 @@ struct Fill {
   /// copy is complete.
   std::deque<Damage> put_off;
   std::atomic<bool> has_put_off{false};
+  /// What the source could not read, and no twin has given. The fill ends with rounds in which the
+  /// source is asked for it again.
+  std::deque<Damage> unread;
+  int rounds_for_unread = 0;
   std::atomic<protocol::Epoch> recorded_since{0};  // For its `CopyReport`, once it is done.
 
   protocol::ServerId next_server() const {

@@ -29,6 +29,10 @@ constexpr Duration kUnusedConnectionLife = 500ms;
 constexpr std::uint64_t kProgressBytes = 16 << 10;
 // A silent source gets twice as long each time, in case it is only slow.
 constexpr int kMaxDoublings = 5;
+// A page that fails for so long, on a drive that gives others, is damaged. A source whose whole
+// drive fails refuses instead, and is waited for.
+constexpr int kMostRoundsForUnread = 20;
+constexpr Duration kUnreadPause = 1s;
 
 protocol::DataRequest::Body next_request(const Fill& fill) {
   protocol::Pull pull{.heap = fill.heap->id(),
@@ -69,6 +73,7 @@ std::vector<Twin> twins_of(const Fill& fill, protocol::ServerId self) {
   std::vector<Twin> twins;
   const auto record = fill.heap->record();
   if (record->removed) return twins;
+  if (fill.rounds_for_unread != 0) return {{fill.member.source, fill.source_address}};
   const protocol::Shard& shard = record->shards[fill.shard];
   for (const auto& [server, address] : record->servers) {
     if (server == self || server == fill.member.source || !shard.holds(server)) continue;
@@ -106,6 +111,8 @@ void put_off_or_drop(Fill& fill, PageMerger& merger) {
     fill.put_off.push_back(fill.damage.front());
     return fill.damage.pop_front();
   }
+  if (fill.damage.front().is_unread && !fill.only_mends) fill.unread.push_back(fill.damage.front());
+  if (fill.rounds_for_unread != 0) return fill.damage.pop_front();
   merger.take_back_if_unsaved(fill);
   const auto record = fill.heap->record();
   const auto is_on_record = [&](protocol::ServerId twin) {
@@ -384,6 +391,12 @@ void Filler::go_on(std::shared_ptr<Fill> fill) {
   if (fill->only_mends && fill->damage.empty()) {
     fill->damage = std::exchange(fill->put_off, {});
     fill->silent_twins.clear();
+    choose_twins(*fill);
+  }
+  if (fill->pulled_all && fill->damage.empty() && !fill->unread.empty() &&
+      fill->rounds_for_unread++ < kMostRoundsForUnread) {
+    fill->damage = std::exchange(fill->unread, {});
+    fill->not_before = now_ + kUnreadPause;
     choose_twins(*fill);
   }
   if (fill->pulled_all && fill->damage.empty()) {

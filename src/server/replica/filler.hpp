@@ -9,7 +9,8 @@
 //
 // What a page brings corrupt is asked of the shard's other holders before the fill goes on, since
 // they may be dropped once it is done. It waits for a complete member for as long as that is one.
-// Nor is a fill done before it holds all that the source keeps to take back unsaved writes.
+// Nor is a fill done before it holds all that the source keeps to take back unsaved writes, nor
+// while the source's drive may yet give a value that it did not.
 #pragma once
 
 #include <list>

@@ -98,7 +98,7 @@ FlashPass::Outcome FlashPass::move_stub(Table& table, const HashedObject& found,
   if (read.status == RecordReader::Status::kAwaited) return Outcome::kLater;
   // It stays a stub until it is mended, since the drive may yet give it.
   const std::optional<RecordName> name = stub.record();
-  if (read.status == RecordReader::Status::kUnreadable || !name) return Outcome::kDone;
+  if (read.status != RecordReader::Status::kLoaded || !name) return Outcome::kDone;
   const FlashValue& value = read.value;
   if (!promotes) {
     return write(found, value.checksum, name->place, [&](char* to) {
@@ -118,6 +118,7 @@ FlashPass::Outcome FlashPass::move_stub(Table& table, const HashedObject& found,
 FlashPass::Outcome FlashPass::write(const HashedObject& found, std::uint32_t checksum,
                                     std::optional<FlashSpace::Place> from,
                                     absl::FunctionRef<bool(char*)> copy) {
+  if (flash_.space.is_failing()) return Outcome::kDone;
   const Object::Header is = found.object->header();
   const RecordWriter::Room room = flash_.writer.make_room(is.value_bytes, from.has_value());
   if (room != RecordWriter::Room::kReady)
@@ -139,16 +140,14 @@ bool FlashPass::publish() {
   const std::optional<RecordWriter::Ended> batch = flash_.writer.ended();
   if (!batch) return false;
   const std::size_t count = std::min(batch->records - published_of_batch_, kPublishedPerStep);
-  if (batch->succeeded) {
-    flash_.space.note_success(/*is_write=*/true);
-  } else {
-    flash_.space.note_failure(moves_.front().to.place, /*is_write=*/true);
-  }
+  // A value that is still in memory is safer there than on a failing drive.
+  const bool is_written = batch->succeeded && !flash_.space.is_failing();
+  if (!batch->succeeded) totals_.has_failed_writes = true;
   const Source* source = nullptr;
   Table* table = nullptr;
   std::array<Lookup, kPublishedPerStep> lookups;
   std::array<Table*, kPublishedPerStep> tables{};
-  for (std::size_t i = 0; i < count && batch->succeeded; ++i) {
+  for (std::size_t i = 0; i < count && is_written; ++i) {
     const Move& move = moves_[i];
     if (std::exchange(source, move.source.get()) != move.source.get()) {
       const TableMap* held = source->copy->held();

@@ -29,6 +29,7 @@ class FlashPass {
     std::uint64_t spilled_bytes = 0;
     std::uint64_t promoted_bytes = 0;
     std::uint64_t stubs = 0;  // In the tables that it has come to.
+    bool has_failed_writes = false;
   };
 
   /// Only one at a time may use a lane.

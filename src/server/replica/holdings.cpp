@@ -42,7 +42,8 @@ std::optional<protocol::FlashReport> Holdings::flash_report() {
   protocol::FlashReport report{.memory_bytes = space->options().memory_bytes,
                                .memory_used_bytes = store_.budget().held_bytes(),
                                .spilled_bytes = store_.total(&LaneFlash::spilled_bytes),
-                               .preferred_objects = store_.total(&LaneFlash::preferred_stubs)};
+                               .preferred_objects = store_.total(&LaneFlash::preferred_stubs),
+                               .has_failed = space->has_failed()};
   for (std::size_t worker = 0; worker < worker_count(); ++worker) {
     const LaneFlash& flash = *store_.lane(worker).flash();
     report.reads += flash.reader.reads();

@@ -94,8 +94,10 @@ DataStatus PageMerger::merge_within(Room room, const std::shared_ptr<HeapCopy>& 
         valid = valid && run_.add(*heap, shard, write_of(object));
         if (object.version > page.saved()) without_undo = std::max(without_undo, object.version);
         if (valid && !is_sound(run_.last())) {
-          corrupt.push_back(
-              {object.container, {run_.last().hash, run_.last().hash}, object.version});
+          corrupt.push_back({object.container,
+                             {run_.last().hash, run_.last().hash},
+                             object.version,
+                             object.checksum == kUnreadChecksum});
         } else if (valid) {
           valid = was_asked_for(page.asked(), copy.range(), object.container, run_.last().hash);
         }

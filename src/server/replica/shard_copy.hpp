@@ -39,6 +39,7 @@ struct Damage {
   protocol::ContainerId container = 0;
   HashRange hashes;  // Its hash, or if its key is corrupt, its cell.
   protocol::Version version;
+  bool is_unread = false;  // The source's drive gave an error for it, which may pass.
 };
 
 struct Applied {

@@ -10,10 +10,12 @@ namespace farheap::server {
 
 bool StopRequest::give_up_failed_disk() {
   Archive* archive = holdings_.archive();
-  if (archive == nullptr || archive->is_given_up() ||
-      archive->log().health() != Log::Health::kFailed) {
-    return false;
-  }
+  if (archive == nullptr || archive->is_given_up()) return false;
+  const Log::Health health = archive->log().health();
+  // A full disk holds back the request itself.
+  if (health == Log::Health::kFull && has_long_gone_unanswered())
+    archive->log().stop_awaiting_room();
+  if (health != Log::Health::kFailed) return false;
   archive->give_up();
   unanswered_calls_ = 0;
   return true;

@@ -13,8 +13,9 @@ class StopRequest {
  public:
   explicit StopRequest(const Holdings& holdings) : holdings_(holdings) {}
 
-  /// Before each heartbeat. Returns true when it has just given up a failed disk. Messages have
-  /// been dropped since the failure, so each link to a coordinator must then start again.
+  /// Before each heartbeat. Returns true when it has just given up a failed disk, or one that stays
+  /// full. Messages have been dropped since the failure, so each link to a coordinator must then
+  /// start again.
   bool give_up_failed_disk();
   /// Once for each heartbeat.
   protocol::OperatorCall next_call();
@@ -28,11 +29,11 @@ class StopRequest {
   /// it is back, and so waits only a while for a leader. So does a refused one, if it loses
   /// nothing.
   bool may_leave() const;
-  bool has_long_gone_unanswered() const;
   /// For the log.
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:
+  bool has_long_gone_unanswered() const;
   bool has_disk() const;
   bool holds_heaps() const;
 

@@ -22,6 +22,7 @@ void Walk::list(const Table& table) {
 }
 
 void Walk::await_values(const Table& table, absl::FunctionRef<bool(const Object&)> needs_value) {
+  awaits_value_ = true;
   for (prefetched_ = std::max(prefetched_, next_--); prefetched_ < pending_.size(); ++prefetched_) {
     const Pending& item = pending_[prefetched_];
     const Object* object =

@@ -29,6 +29,7 @@ class Walk {
   /// Only an object for which `needs_value` is false may be offered as a stub.
   template <class Take, class NeedsValue = AlwaysNeedsValue>
   void step(Table* table, Take&& take, NeedsValue needs_value = {}) {
+    awaits_value_ = false;
     if (table == nullptr) {
       pending_.clear();
       next_ = 0;
@@ -67,8 +68,8 @@ class Walk {
   std::optional<std::uint64_t> next_scan() const {
     return next_ == pending_.size() ? unlisted_ : std::nullopt;
   }
-  /// Whether the other copy should be asked instead.
-  bool is_flash_stalled() const { return lane_->is_flash_stalled(); }
+  /// Whether it waits for a drive that is not answering, so that another copy should be asked.
+  bool is_flash_stalled() const { return awaits_value_ && lane_->is_flash_stalled(); }
   bool ended() const { return cursor() == until_; }
   /// False between two keys with the same hash, which no cursor could tell apart.
   bool can_stop() const {
@@ -109,6 +110,7 @@ class Walk {
   std::string keys_;
   std::size_t next_ = 0;
   std::size_t prefetched_ = 0;
+  bool awaits_value_ = false;
 };
 
 }  // namespace farheap::server

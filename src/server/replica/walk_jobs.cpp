@@ -12,6 +12,12 @@ namespace {
 
 using protocol::DataStatus;
 
+/// For a pull that is not finished. It does not wait for a stalled drive: the puller asks again.
+std::optional<ReplyFrame> refusal_if(bool is_flash_stalled, std::uint64_t id) {
+  if (!is_flash_stalled) return std::nullopt;
+  return encode_refusal(id, DataStatus::kBehind);
+}
+
 class ScanJob final : public Job {
  public:
   ScanJob(Lane& lane, std::uint64_t id, Owner owner, const protocol::Scan& request,
@@ -32,8 +38,7 @@ class ScanJob final : public Job {
     if (walk_.ended() || (page_.holds(page_bytes_) && walk_.can_stop())) {
       return page_.finish(walk_.cursor());
     }
-    if (walk_.is_flash_stalled() && !request_.keys_only)
-      return encode_refusal(id_, DataStatus::kNotServed);
+    if (walk_.is_flash_stalled()) return encode_refusal(id_, DataStatus::kNotServed);
     bool blocked = false;
     const auto take = [&](const HashedObject& found) {
       if (found.object->erased()) return true;
@@ -147,7 +152,7 @@ class PullJob final : public Job {
     };
     if (!has_walked_ && walk_.step(*tables, take, is_wanted) &&
         (!is_full() || !walk_.within().can_stop())) {
-      return std::nullopt;
+      return refusal_if(walk_.within().is_flash_stalled(), id_);
     }
     has_walked_ = true;
     // Or a stretch would seem to show that this copy never had what an unsaved drop has erased.
@@ -160,7 +165,7 @@ class PullJob final : public Job {
       shard_.read_replaced(unsaved_, protocol::kPageBytes,
                            [&](const auto& replaced) { awaits_flash = !add_replaced(replaced); });
     }
-    if (awaits_flash) return std::nullopt;
+    if (awaits_flash) return refusal_if(walk_.lane().is_flash_stalled(), id_);
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
     if (shard_.progress().generation != start_.generation) {
       return encode_refusal(id_, DataStatus::kStale);
@@ -261,7 +266,8 @@ class KeptJob final : public Job {
     std::optional<std::uint64_t> cursor = request_.from_hash;
     const bool is_held = request_.from_container == protocol::kHeldWrites;
     if (is_held) add_held(shard, cursor, page);
-    if (!is_held && !add_kept(shard, cursor, page)) return std::nullopt;
+    if (!is_held && !add_kept(shard, cursor, page))
+      return refusal_if(lane_.is_flash_stalled(), id_);
     return page.finish(
         cursor, is_held ? protocol::PullNewer::offer(progress.date) : request_.from_container);
   }
@@ -320,10 +326,13 @@ class DigestJob final : public Job {
       if (++digest_.corrupt <= Filler::kMostMended) damage_.push_back(walk_.damage_at(found));
       return true;
     };
-    if (tables != nullptr && walk_.step(*tables, add)) return std::nullopt;
+    const bool has_more = tables != nullptr && walk_.step(*tables, add);
+    if (has_more &&
+        !(walk_.within().is_flash_stalled() && walk_.lane().flash()->space.has_failed()))
+      return std::nullopt;
 
     const ShardCopy::Progress end = shard_.progress();
-    if (tables == nullptr || end.generation != start_.generation) {
+    if (tables == nullptr || has_more || end.generation != start_.generation) {
       return protocol::encode_control(
           protocol::Digest{.heap = digest_.heap, .shard = digest_.shard});
     }

@@ -49,7 +49,8 @@ class Lane {
   /// Null if the server has none.
   LaneFlash* flash() const { return flash_.get(); }
   /// The object itself, or for a stub one with its value, which lasts until the lane quiesces. That
-  /// is corrupt if the value cannot be read. Null while it is on its way: look the key up again.
+  /// is corrupt if the value cannot be read. Null while it is on its way, or the whole drive is
+  /// failing: look the key up again.
   const Object* load(const Object& object, Access access) {
     return flash_ && object.spilled() ? load_stub(object, access) : &object;
   }
@@ -58,7 +59,9 @@ class Lane {
   RecordReader::Result read_record(const Object& stub, Access access);
   void retire_record(const Object& stub);
   /// Whether a reader should be sent to the other copy.
-  bool is_flash_stalled() const { return flash_ && flash_->reader.is_stalled(); }
+  bool is_flash_stalled() const {
+    return flash_ && (flash_->reader.is_stalled() || flash_->space.is_failing());
+  }
 
   /// Does a few microseconds of compaction and freeing. Returns whether there was any to do.
   /// `between` is called after each move, with no lock held.

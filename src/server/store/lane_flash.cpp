@@ -13,7 +13,7 @@ constexpr std::size_t kMostLoadedBytes = std::size_t{2} << 20;
 
 RecordReader::Result Lane::read_record(const Object& stub, Access access) {
   const std::optional<RecordName> name = stub.record();
-  if (!name) return {RecordReader::Status::kUnreadable};
+  if (!name) return {RecordReader::Status::kDamaged};
   const RecordReader::Result result = flash_->reader.read(*name, access, stub.is_unreadable());
   if (result.status == RecordReader::Status::kAwaited) return result;
   const bool succeeded = result.status == RecordReader::Status::kLoaded;
@@ -26,10 +26,15 @@ const Object* Lane::load_stub(const Object& stub, Access access) {
   if (loaded_bytes_ >= kMostLoadedBytes) return flash_->reader.note_progress(), nullptr;
   const auto [status, value] = read_record(stub, access);
   if (status == RecordReader::Status::kAwaited) return nullptr;
+  if (status != RecordReader::Status::kLoaded && flash_->space.is_failing()) return nullptr;
   const Object::Header is = stub.header();
   Write write{
       .key = stub.key(is), .value = value.bytes, .version = is.version, .checksum = value.checksum};
-  if (status == RecordReader::Status::kUnreadable) write.value = unread_value(is.value_bytes);
+  if (status != RecordReader::Status::kLoaded) {
+    write.value = unread_value(is.value_bytes);
+    if (status == RecordReader::Status::kFailed) write.checksum = kUnreadChecksum;
+    ++flash_->corrupt_loads;
+  }
   Object* loaded = Object::make(*this, 0, write);
   loaded_.push_back(loaded);
   for (Piece* piece = loaded->pieces(); piece != nullptr; piece = piece->next.load())

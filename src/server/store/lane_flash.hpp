@@ -14,6 +14,10 @@ inline constexpr std::uint64_t kFlashBufferBytes =
     RecordReader::kBufferBytes + (RecordWriter::kBatches * RecordWriter::kBatchBufferBytes) +
     (std::uint64_t{4} << 20);
 
+/// The checksum that goes with a value for which the drive gave an error. So whoever pulls that
+/// corrupt object knows to ask again.
+inline constexpr std::uint32_t kUnreadChecksum = 0x756e7264;
+
 struct LaneFlash {
   /// Written by one lane, and read by anyone. Only the sum over all lanes means anything.
   class Share {
@@ -37,6 +41,8 @@ struct LaneFlash {
   Share spillable_bytes;  // The values in tables that are of a size to spill.
   Share preferred_stubs;  // In preferred copies of heaps in use, as of the last round.
   Share unreadable_values;
+  std::uint64_t corrupt_loads =
+      0;  // For the lane itself: how often `Lane::load` has lacked a value.
 };
 
 }  // namespace farheap::server

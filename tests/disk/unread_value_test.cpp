@@ -1,0 +1,83 @@
+// A checkpoint must not replace a sound value on the disk with one that flash did not give.
+#include <gtest/gtest.h>
+
+#include "base/units.hpp"
+#include "disk/lone_replica.hpp"
+#include "sim/world/simulated_disk.hpp"
+#include "support/memory_flash.hpp"
+
+namespace farheap::server {
+namespace {
+
+class UnreadValue : public testing::Test {
+ protected:
+  UnreadValue() {
+    initialise_disk(disk, kLoneIdentity);
+    server.emplace(
+        &disk, 0, 1,
+        FlashOptions{.device = &flash, .memory_bytes = 256 * kMiB, .spills_everything = true});
+    server->take(script.publish());
+    server->take(script.write(0, {{1, script.key(0, 1), std::string(256, 's')}}));
+    script.save(0);
+    server->take(script.write(0, {}));
+  }
+
+  /// Takes a second, and makes the log want a checkpoint of shard 0.
+  void write_to_other_shard(std::size_t value_bytes) {
+    for (int turn = 0; turn < 100; ++turn) {
+      script.save(1);
+      server->take(script.write(1, {{1, script.key(1, 1), std::string(value_bytes, 'x')}}));
+      server->work(100);
+      disk.finish();
+    }
+  }
+  void break_drive() {
+    for (int turn = 0; turn < 10; ++turn) server->work();
+    const Table& table = *server->copy(0).held()->find(1);
+    const std::string key = script.key(0, 1);
+    flash.bad_place = table.find(table.hash_of(key), key)->record().value().place;
+    server->holdings.store().lane(0).flash()->reader.forget();
+  }
+  bool has_checkpoint() {
+    return std::ranges::any_of(disk.list(), [](const auto& file) {
+      const auto name = disk_format::CheckpointName::parse(file.first);
+      return name && name->copy.shard == 0;
+    });
+  }
+  std::string value_after_power_cut() {
+    server.reset();
+    disk.cut_power();
+    server.emplace(&disk);
+    const Table& table = *server->copy(0).held()->find(1);
+    const std::string key = script.key(0, 1);
+    std::string scratch;
+    return std::string(table.find(table.hash_of(key), key)->value(scratch));
+  }
+
+  sim::SimulatedDisk disk;
+  MemoryFlash flash{64 * kMiB};
+  Script script{2};
+  std::optional<LoneReplica> server;
+};
+
+TEST_F(UnreadValue, HoldsUpItsCheckpointAndIsAskedOfTheOtherCopy) {
+  break_drive();
+  for (int second = 0; second < 3; ++second) write_to_other_shard(kKiB);
+  EXPECT_FALSE(has_checkpoint());
+  EXPECT_TRUE(server->holdings.fills().any());
+  flash.bad_place.reset();
+  for (int second = 0; second < 3; ++second) write_to_other_shard(kKiB);
+  EXPECT_TRUE(has_checkpoint());
+  EXPECT_EQ(value_after_power_cut(), std::string(256, 's'));
+}
+
+TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotFillTheDisk) {
+  break_drive();
+  for (int second = 0; second < 25; ++second) write_to_other_shard(kKiB);
+  EXPECT_FALSE(has_checkpoint());
+  for (int second = 0; second < 20 && !has_checkpoint(); ++second) write_to_other_shard(64 * kKiB);
+  EXPECT_TRUE(has_checkpoint());
+}
+
+}  // namespace
+}  // namespace farheap::server
