@@ -1,5 +1,9 @@
 #include "server/disk/copy_loader.hpp"
 
+#include <algorithm>
+#include <utility>
+
+#include "farheap/errors.hpp"
 #include "server/replica/flash_pass.hpp"
 #include "server/replica/write_run.hpp"
 #include "server/store/prefaulter.hpp"
@@ -35,10 +39,12 @@ bool CopyLoader::load_checkpoint(Lane& lane, EntryReader& reader, disk_format::P
           !apply(lane, entry)) {
         return false;
       }
-      spill(lane, entry.body.size());
+      count_loaded(entry.body.size());
+      spill_if_due(lane);
       tidy(lane);
     }
   }
+  spill_rest(lane);
   return end_.last == last;
 }
 
@@ -46,13 +52,17 @@ bool CopyLoader::replay(Lane& lane, std::span<const disk_format::Entry> entries)
   for (const disk_format::Entry& entry : entries) {
     if (!apply(lane, entry)) return false;
     // As when the checkpoint was written, tombstones stay until its end.
-    for (bool more = entry.number > end_.through && copy().claim_upkeep(); more;) {
-      more = copy().keep_up(lane).more;
-    }
-    spill(lane, entry.body.size());
+    if (entry.number > end_.through && copy().claim_upkeep()) forget_tombstones(lane);
+    count_loaded(entry.body.size());
+    spill_if_due(lane);
     tidy(lane);
   }
   return true;
+}
+
+void CopyLoader::forget_tombstones(Lane& lane) {
+  while (copy().keep_up(lane).more) lane.quiesce();
+  tidy(lane);
 }
 
 bool CopyLoader::apply(Lane& lane, const disk_format::Entry& entry) {
@@ -153,20 +163,43 @@ bool CopyLoader::take_runs(Lane& lane, std::string_view objects, TakeRun take) {
   return true;
 }
 
-// Nobody knows yet how much is to come, or which copies will be preferred. So nearly all spills,
-// and the workers promote what there is room for.
-void CopyLoader::spill(Lane& lane, std::size_t loaded_bytes) {
+void CopyLoader::count_loaded(std::size_t bytes) {
+  if (heap_->store().flash() == nullptr) return;
+  const ShardCopy::Progress progress = copy().progress();
+  latest_bytes_ += bytes;
+  if (progress.saved >= awaited_) {
+    spillable_bytes_ += std::exchange(awaited_bytes_, std::exchange(latest_bytes_, 0));
+    awaited_ = progress.newest;
+  }
+  if (progress.saved >= progress.newest)
+    spillable_bytes_ += std::exchange(awaited_bytes_, 0) + std::exchange(latest_bytes_, 0);
+}
+
+// A walk takes as long as the copy is large, so it waits until there is enough to gain.
+void CopyLoader::spill_if_due(Lane& lane) {
   constexpr std::uint64_t kLeastSpillBytes = std::uint64_t{16} << 10;
   if (lane.flash() == nullptr) return;
-  unspilled_bytes_ += loaded_bytes;
-  if (unspilled_bytes_ < std::max(kLeastSpillBytes, copy().bytes() / 32) ||
+  const std::uint64_t memory_bytes = lane.flash()->space.options().memory_bytes;
+  if (spillable_bytes_ >=
+      std::max(kLeastSpillBytes, std::min(copy().bytes() / 32, memory_bytes / 16)))
+    spill_rest(lane);
+}
+
+// Nobody knows yet how much is to come, or which copies will be preferred. So nearly all spills,
+// and the workers promote what there is room for.
+void CopyLoader::spill_rest(Lane& lane) {
+  if (lane.flash() == nullptr || spillable_bytes_ + awaited_bytes_ + latest_bytes_ == 0 ||
       heap_->store().budget().held_bytes() < lane.flash()->space.options().memory_bytes / 16) {
     return;
   }
-  unspilled_bytes_ = 0;
+  spillable_bytes_ = 0;
   FlashPass pass(lane);
   pass.begin(heap_, shard_);
   pass.run_to_end({.spills_from_bytes = 1});
+  tidy(lane);
+  if ((pass.take_totals().has_failed_writes || lane.flash()->space.is_failing()) &&
+      heap_->store().budget().room_to_hold() < 0)
+    throw Error("data_dir does not fit in memory, and the drive of flash_file is failing");
 }
 
 void CopyLoader::tidy(Lane& lane) {

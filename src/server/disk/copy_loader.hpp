@@ -19,6 +19,10 @@ class CopyLoader {
   // Both are false if there is damage. The copy must then be erased.
   [[nodiscard]] bool load_checkpoint(Lane& lane, EntryReader& reader, disk_format::Position last);
   [[nodiscard]] bool replay(Lane& lane, std::span<const disk_format::Entry> entries);
+  /// Forgets the checkpoint's tombstones, once the log has been replayed to `shown_through()`.
+  void forget_tombstones(Lane& lane);
+  /// Spills all that is saved, however little. Throws `Error` if that fails and memory is full.
+  void spill_rest(Lane& lane);
 
   /// The copy is not whole unless the log has been replayed this far.
   disk_format::Position shown_through() const { return end_.through; }
@@ -32,7 +36,8 @@ class CopyLoader {
   bool add_stray(Lane& lane, std::string_view body);
   using TakeRun = absl::FunctionRef<void(std::span<const ContainerWrite>)>;
   bool take_runs(Lane& lane, std::string_view objects, TakeRun take);
-  void spill(Lane& lane, std::size_t loaded_bytes);
+  void count_loaded(std::size_t bytes);
+  void spill_if_due(Lane& lane);
   void tidy(Lane& lane);
 
   std::shared_ptr<HeapCopy> heap_;
@@ -41,7 +46,11 @@ class CopyLoader {
   disk_format::Adopted adopted_;
   protocol::Extent extent_;
   disk_format::CheckpointEnd end_;
-  std::uint64_t unspilled_bytes_ = 0;
+  // Only what is saved can spill. So what is loaded waits until the watermark has passed it.
+  std::uint64_t latest_bytes_ = 0;
+  std::uint64_t awaited_bytes_ = 0;  // Those up to `awaited_`.
+  protocol::Version awaited_;
+  std::uint64_t spillable_bytes_ = 0;
 };
 
 }  // namespace farheap::server

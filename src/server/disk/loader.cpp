@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kLogWindowBytes = std::size_t{16} << 20;
 constexpr std::size_t kCheckpointWindowBytes = std::size_t{2} << 20;  // Each worker has its own.
+constexpr std::uint64_t kMostEarlyTombstoneBytes = std::uint64_t{16} << 20;
 
 }  // namespace
 
@@ -91,7 +92,7 @@ void Loader::read_log() {
     const auto loading = std::ranges::count_if(
         work_, [this](const auto& name) { return copies_.at(name).awaits_checkpoint; });
     const std::size_t workers = holdings_.worker_count();
-    add_checkpoints((workers - (loading % workers)) % workers);
+    if (has_room_to_read_ahead()) add_checkpoints((workers - (loading % workers)) % workers);
     do_work();
   }
   note_gap_before(reader.end());
@@ -186,7 +187,22 @@ void Loader::add_checkpoints(std::size_t count) {
   }
 }
 
+bool Loader::has_room_to_read_ahead() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [through, name] : ahead_of_log_) {
+    if (const auto copy = copies_.find(name); copy != copies_.end())
+      bytes += copy->second.logged.checkpoint.excess_bytes;
+  }
+  return bytes < kMostEarlyTombstoneBytes;
+}
+
 void Loader::do_work() {
+  while (!ahead_of_log_.empty() && ahead_of_log_.begin()->first <= contents_.last) {
+    const Log::CopyName name = ahead_of_log_.extract(ahead_of_log_.begin()).mapped();
+    const auto copy = copies_.find(name);
+    if (copy != copies_.end() && copy->second.loader && !copy->second.is_unloaded)
+      work_.insert(name);
+  }
   std::vector<Copies::iterator> work;
   for (const Log::CopyName& name : std::exchange(work_, {})) work.push_back(copies_.find(name));
   std::ranges::stable_partition(work, [](auto copy) { return copy->second.awaits_checkpoint; });
@@ -212,8 +228,26 @@ void Loader::do_work() {
       erase_objects(copy->second);
     } else if (copy->second.is_damaged) {
       drop(copy);
+    } else if (std::exchange(copy->second.is_newly_ahead, false)) {
+      ahead_of_log_.emplace(copy->second.loader->shown_through(),
+                            copy->first);  // NOLINT(bugprone-unchecked-optional-access)
     }
   }
+  keep_within_memory();
+}
+
+// Each copy holds back a little that is not worth a walk, and those add up.
+void Loader::keep_within_memory() {
+  Store& store = holdings_.store();
+  if (store.flash() == nullptr ||
+      store.budget().held_bytes() <= store.flash()->options().memory_bytes)
+    return;
+  Lane& lane = store.lane(0);
+  lane.enter();
+  for (auto& [name, copy] : copies_) {
+    if (copy.loader && !copy.is_unloaded) copy.loader->spill_rest(lane);
+  }
+  lane.leave();
 }
 
 void Loader::load_copy(Lane& lane, const Log::CopyName& name, Copy& copy) {
@@ -232,8 +266,10 @@ void Loader::load_copy(Lane& lane, const Log::CopyName& name, Copy& copy) {
     }
     if (copy.is_unloaded) return;
     checkpoint = Log::Checkpoint::of(checkpoint.last, checkpoint.bytes, loader.copy().bytes());
+    copy.is_newly_ahead = loader.shown_through() > contents_.last;
   }
   copy.is_damaged = copy.is_damaged || !loader.replay(lane, std::exchange(copy.entries, {}));
+  if (!copy.is_damaged && loader.shown_through() <= contents_.last) loader.forget_tombstones(lane);
 }
 
 void Loader::erase_objects(const Copy& copy) {
