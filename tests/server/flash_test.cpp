@@ -3,8 +3,10 @@
 
 #include <random>
 
+#include "cluster/scratch.hpp"
 #include "protocol/checksum.hpp"
 #include "server/replica_fixture.hpp"
+#include "server/server_flash.hpp"
 
 namespace farheap::server {
 namespace {
@@ -331,6 +333,27 @@ TEST_F(Flash, OverwritesWriteUnderTwoBytesForEachAndStayWithinTheFile) {
   expect_all(first_);
 }
 
+// A search found these bits: with all three flipped, the key lies in its own cell again.
+TEST_F(Flash, AStubWithTwoFlippedBitsInItsKeyTakesNoOtherKey) {
+  const std::string key(1000, 'k');
+  save({{key, std::string(256, 'v')}});
+  const Table& table = *server(1).holdings.find(kHeap)->shard(0).held()->find(kContainer);
+  const HashRange range = server(1).holdings.find(kHeap)->shard(0).range();
+  const auto flip = [](char* text, std::size_t bit) {
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << (bit % 8)));
+  };
+  constexpr std::array<std::size_t, 3> kBits{0, 498, 3686};
+  std::string other = key;
+  for (const std::size_t bit : kBits) flip(other.data(), bit);
+  ASSERT_EQ(range.cell_of(table.hash_of(other)), range.cell_of(table.hash_of(key)));
+  char* const stored_key = const_cast<char*>(stored(key).key().data());  // NOLINT(*-const-cast)
+  flip(stored_key, kBits[0]);
+  flip(stored_key, kBits[1]);
+  const auto page = first_.ask_for<protocol::ScanResult>(protocol::Scan{0, kContainer, 0, true});
+  EXPECT_TRUE(page.items.empty() && page.next_hash) << "the page must end before the stray";
+  EXPECT_EQ(table.find(table.hash_of(other), other), nullptr);
+}
+
 class FullFlash : public Flash {
  protected:
   FullFlash() : Flash({.file_bytes = kMiB}) {}
@@ -422,6 +445,68 @@ TEST_F(ShortMemory, ValuesTooSmallToSpillUseUpTheCreditBeforeTheMemory) {
   }
   EXPECT_GT(report(1).memory_used_bytes, kMemoryBytes * 3 / 4);
   EXPECT_GT(used_bytes(1), server(1).holdings.capacity_bytes() * 9 / 10);
+}
+
+TEST_F(ShortMemory, SmallValuesSpillOnceMoreIsHeldThanWasSold) {
+  constexpr std::size_t kKeys = 10'000;
+  save(0, kKeys, 56);
+  MemoryBudget& budget = server(1).holdings.store().budget();
+  auto others = budget.charge_lasting(kMemoryBytes);
+  run_for(2s);
+  EXPECT_EQ(stubs(kHeap), 0U);
+  others = budget.charge_lasting(budget.plan().held_bytes - (2 * kMiB));
+  run_for(2s);
+  EXPECT_EQ(stubs(kHeap), kKeys);
+  expect_all(first_);
+}
+
+TEST_F(ShortMemory, AnOverwriteOfAStubWaitsForMemory) {
+  save(0, 10, 10'000);
+  MemoryBudget& budget = server(1).holdings.store().budget();
+  auto others = budget.charge_lasting(budget.plan().held_bytes);
+  run_for(2s);
+  ASSERT_EQ(stubs(kHeap), 10U);
+  EXPECT_EQ(first_.write(next_, {change_of(1, 9000)}), DataStatus::kNoSpace);
+  others = {};
+  EXPECT_THAT(first_.write(next_, {change_of(1, 9000)}),
+              testing::AnyOf(DataStatus::kOk, DataStatus::kKept));
+}
+
+TEST_F(ShortMemory, WhatASnapshotKeepsSpillsToo) {
+  save(0, 1000, 10'000);
+  const auto frozen = model_;
+  TestOwner reader(*this, 1);
+  reader.hello = {.server = 1, .heap = kHeap, .owner_token = protocol::kReadersToken};
+  ASSERT_EQ(reader.status_of(reader.hello), DataStatus::kOk);
+  reader.ask_for<protocol::Frozen>(protocol::Freeze{});
+  ASSERT_EQ(reader.status_of(protocol::Thaw{}), DataStatus::kOk);
+  save(0, 1000, 10'000);
+  const auto others = server(1).holdings.store().budget().charge_lasting(kMemoryBytes);
+  run_for(2s);
+  EXPECT_EQ(report(1).spilled_bytes, 2U * 1000 * 10'000);
+  std::map<std::string, std::string> scanned;
+  for (std::optional<std::uint64_t> from = 0; from;) {
+    const auto page = reader.ask_for<protocol::ScanResult>(protocol::Scan{0, kContainer, *from});
+    for (const auto& item : page.items) scanned.emplace(item.key, item.value);
+    from = page.next_hash;
+  }
+  EXPECT_TRUE(scanned == frozen);
+}
+
+TEST_F(ShortMemory, AValueThatGrowsTooLargeToSpillSpendsCreditForAllOfItself) {
+  save(0, 1, kMostSpilledBytes);
+  const std::uint64_t paid = protocol::footprint(1, kMostSpilledBytes + 1);
+  first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{paid, paid});
+  ASSERT_EQ(first_.write(next_, {change_of(0, kMostSpilledBytes + 1)}), DataStatus::kOk);
+  EXPECT_EQ(first_.balance.credit_bytes, 0U);
+}
+
+TEST(ServerFlash, TakesTheLargestValueHoweverManyWorkersShareIt) {
+  const cluster::ScratchFolder folder;
+  ServerFlash flash;
+  const FlashSpace space(flash.open(
+      {.capacity_bytes = 4 * kMiB, .workers = 2, .flash_file = folder.path() / "flash"}, kMiB));
+  EXPECT_TRUE(space.takes(kMostSpilledBytes));
 }
 
 TEST_F(ShortMemory, WhileItsDriveTakesNoWritesAServerIsAsFullAsItsMemory) {

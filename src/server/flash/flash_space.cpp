@@ -16,7 +16,7 @@ constexpr std::size_t kMostFailedStretches = 32;
 FlashSpace::FlashSpace(const FlashOptions& options)
     : options_(options),
       least_value_bytes_(options.spills_everything ? 1 : kLeastSpilledBytes),
-      largest_value_bytes_(std::min(kMostSpilledBytes, options.block_bytes / 4)),
+      largest_value_bytes_(std::min(kMostSpilledBytes, options.block_bytes / 2)),
       blocks_(options.device->bytes() / options.block_bytes),
       free_count_(blocks_.size()) {
   FARHEAP_CHECK(bytes() <= kMostBytes && block_bytes() % kFlashPageBytes == 0);

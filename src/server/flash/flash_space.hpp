@@ -26,7 +26,7 @@
 
 namespace farheap::server {
 
-/// A smaller value would free too little to be worth a read of flash.
+/// A smaller value would free too little to be worth a read of flash, until memory is full.
 inline constexpr std::size_t kLeastSpilledBytes = 64;
 /// A larger value is copied and checked in one step, which would keep reads waiting too long.
 inline constexpr std::size_t kMostSpilledBytes = std::size_t{1} << 20;
@@ -58,6 +58,9 @@ class FlashSpace {
   std::size_t block_bytes() const { return options_.block_bytes; }
   bool takes(std::size_t value_bytes) const {
     return value_bytes >= least_value_bytes_ && value_bytes <= largest_value_bytes_;
+  }
+  bool takes_in_need(std::size_t value_bytes) const {
+    return value_bytes != 0 && value_bytes <= largest_value_bytes_;
   }
 
   /// The start of an empty block, which the caller holds until it closes it. The last few are only

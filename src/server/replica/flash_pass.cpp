@@ -18,14 +18,29 @@ void FlashPass::begin(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard
   go_to(copy.first_container_from(0));
 }
 
+Table* FlashPass::Source::find_table() const {
+  if (kept) return copy->find_kept_table(*kept);
+  const TableMap* tables = copy->held();
+  return tables != nullptr ? tables->find(container) : nullptr;
+}
+
 void FlashPass::go_to(std::optional<protocol::ContainerId> container) {
+  if (!container) return go_to_kept({});
   next_hash_.reset();
-  source_ = container ? std::make_shared<Source>(
-                            Source{source_->heap, source_->copy, source_->generation, *container})
-                      : nullptr;
+  source_ = std::make_shared<Source>(
+      Source{source_->heap, source_->copy, source_->generation, *container});
+}
+
+void FlashPass::go_to_kept(const ShardSnapshots::TableName& from) {
+  next_hash_.reset();
+  const auto name = source_->copy->kept_table_after(from);
+  source_ = name ? std::make_shared<Source>(
+                       Source{source_->heap, source_->copy, source_->generation, 0, name})
+                 : nullptr;
 }
 
 void FlashPass::leave_table() {
+  if (const auto kept = source_->kept) return go_to_kept(*kept);
   const protocol::ContainerId container = source_->container;
   go_to(container == UINT64_MAX ? std::nullopt
                                 : source_->copy->first_container_from(container + 1));
@@ -34,27 +49,32 @@ void FlashPass::leave_table() {
 bool FlashPass::is_worth_a_walk(const Table& table, const Table::Residence& residence,
                                 const Orders& orders) {
   return (residence.stubs != 0 && (orders.promotes || orders.cleans)) ||
+         (orders.spills_small && table.live_count() > residence.stubs) ||
          (orders.spills_from_bytes && residence.spillable_bytes != 0 &&
           residence.spillable_bytes >= table.live_count() * *orders.spills_from_bytes);
 }
 
-bool FlashPass::walk(const Orders& orders) {
-  const TableMap* tables = source_->copy->held();
-  Table* table = tables != nullptr ? tables->find(source_->container) : nullptr;
+bool FlashPass::walk(Orders orders) {
+  if (source_->kept) orders.promotes = false;
+  Table* table = source_->find_table();
   if (table == nullptr) return leave_table(), true;
   if (!next_hash_) {
     const Table::Residence residence = table->residence();
-    totals_.stubs += residence.stubs;
+    if (!source_->kept) totals_.stubs += residence.stubs;
     if (!is_worth_a_walk(*table, residence, orders)) return leave_table(), true;
   }
   if (!orders.spills_from_bytes && !orders.promotes && !orders.cleans) return leave_table(), true;
   const ShardCopy::Progress progress = source_->copy->progress();
-  if (progress.generation != source_->generation) return go_to({}), true;
+  if (progress.generation != source_->generation)
+    return source_ = nullptr, next_hash_.reset(), true;
 
   const auto suits = [&](const Object& object) {
     const Object::Header is = object.header();
-    if (!is.spilled)
-      return orders.spills_from_bytes && is.may_spill(flash_.space) && is.version <= progress.saved;
+    if (!is.spilled) {
+      return orders.spills_from_bytes && is.version <= progress.saved &&
+             (orders.spills_small ? flash_.space.takes_in_need(is.value_bytes)
+                                  : is.may_spill(flash_.space));
+    }
     const std::optional<RecordName> name = object.record();
     return name && (orders.promotes || flash_.space.is_sparse(name->place));
   };
@@ -150,8 +170,7 @@ bool FlashPass::publish() {
   for (std::size_t i = 0; i < count && is_written; ++i) {
     const Move& move = moves_[i];
     if (std::exchange(source, move.source.get()) != move.source.get()) {
-      const TableMap* held = source->copy->held();
-      table = held != nullptr ? held->find(source->container) : nullptr;
+      table = source->find_table();
       // In a copy that has begun again, the same version may not be saved yet.
       const ShardCopy::Progress progress = source->copy->progress();
       if (progress.generation != source->generation) table = nullptr;

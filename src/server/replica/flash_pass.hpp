@@ -2,7 +2,8 @@
 //
 // One walk does all three jobs: it spills values, promotes them back to memory, and cleans sparse
 // blocks by writing their records again. So records lie in the order of every other walk, and
-// nothing on flash need say whose it is. It changes no key, version or footprint, and logs nothing.
+// nothing on flash need say whose it is. It ends with the tables that snapshots keep. It changes no
+// key, version or footprint, and logs nothing.
 #pragma once
 
 #include <deque>
@@ -24,6 +25,9 @@ class FlashPass {
     bool promotes = false;
     /// Even in a table that is walked for no other reason.
     bool cleans = false;
+    /// Values of any size spill. An overwrite that shrinks a stub's value needs no credit, so only
+    /// this keeps such values within the memory.
+    bool spills_small = false;
   };
   struct Totals {
     std::uint64_t spilled_bytes = 0;
@@ -38,7 +42,7 @@ class FlashPass {
   void begin(std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard);
   bool is_walking() const { return source_ != nullptr; }
   /// Returns whether it could do anything.
-  bool walk(const Orders& orders);
+  bool walk(Orders orders);
   /// Puts stubs in the place of a few values that have been written. Returns whether any waited.
   bool publish();
   bool has_unpublished() const { return !moves_.empty(); }
@@ -53,6 +57,9 @@ class FlashPass {
     ShardCopy* copy = nullptr;
     std::uint64_t generation = 0;
     protocol::ContainerId container = 0;
+    std::optional<ShardSnapshots::TableName> kept;  // If set, it names the table instead.
+
+    Table* find_table() const;
   };
   struct Move {
     std::shared_ptr<const Source> source;
@@ -65,6 +72,7 @@ class FlashPass {
   enum class Outcome : std::uint8_t { kDone, kLater };
 
   void go_to(std::optional<protocol::ContainerId> container);
+  void go_to_kept(const ShardSnapshots::TableName& from);
   void leave_table();
   static bool is_worth_a_walk(const Table& table, const Table::Residence& residence,
                               const Orders& orders);

@@ -270,7 +270,8 @@ std::optional<LoanAnswer> HeapCopy::lend(protocol::Epoch owner_epoch, std::uint6
   return ledger_.lend(account_, bytes, now);
 }
 
-protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes) {
+protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes,
+                                        std::int64_t unrefunded_bytes) {
   const std::lock_guard hold(lock_);
   if (growth_bytes != 0) changed_ = true;
   if (has_bequest_) [[unlikely]] {
@@ -281,7 +282,7 @@ protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_
     growth_bytes -= paid;
     cancel_unusable_credit();
   }
-  if (is_owner(owner_epoch)) return ledger_.spend(account_, growth_bytes);
+  if (is_owner(owner_epoch)) return ledger_.spend(account_, growth_bytes, unrefunded_bytes);
   ledger_.adjust(account_, growth_bytes);
   return {};
 }

@@ -139,11 +139,13 @@ void Ledger::leave_loan_line(const Account& account) {
   loans_.leave(account.heap);
 }
 
-protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes) {
+protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes,
+                                std::int64_t unrefunded_bytes) {
   const std::lock_guard hold(lock_);
   const std::int64_t left = account.totals.credit_bytes - account.debt_bytes - growth_bytes;
   account.debt_bytes = std::max<std::int64_t>(-left, 0);
-  book(account, growth_bytes, std::clamp<std::int64_t>(left, 0, account.wanted_bytes));
+  book(account, growth_bytes,
+       std::clamp<std::int64_t>(left - unrefunded_bytes, 0, account.wanted_bytes));
   return balance_of(account.totals);
 }
 

@@ -91,8 +91,10 @@ class Ledger {
   /// Nobody waits any longer for the account's loan, or behind it. Its credit stays.
   void leave_loan_line(const Account& account);
   bool has_loan_out();
-  /// Books the owner's writes, which spend or earn credit.
-  protocol::Balance spend(Account& account, std::int64_t growth_bytes);
+  /// Books the owner's writes, which spend or earn credit. They spend `unrefunded_bytes` more than
+  /// they grow, which the owner must ask for again.
+  protocol::Balance spend(Account& account, std::int64_t growth_bytes,
+                          std::int64_t unrefunded_bytes);
   /// Books a repair or a drop, which leaves credit alone.
   void adjust(Account& account, std::int64_t growth_bytes);
   /// The same for a copy that now lies elsewhere. See `Allowance::counted_drops`.

@@ -476,6 +476,8 @@ std::int64_t ShardCopy::unmet_growth(const ContainerWrite& change, const Room& r
                             !kept_by_fills_.contains(write.version);
     if (!keeps_both && write.version <= old->version()) return 0;
     if (!keeps_both) growth -= static_cast<std::int64_t>(old->footprint());
+    const std::int64_t memory = growth + (old->spilled() && !keeps_both ? old->value_bytes() : 0);
+    if (memory > std::max<std::int64_t>(room.memory_bytes, 0)) return memory;
   }
   return growth > std::max<std::int64_t>(room.growth_bytes, 0) ? growth : 0;
 }

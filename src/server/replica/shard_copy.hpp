@@ -66,6 +66,8 @@ struct Room {
   /// Every other member has the pulled writes. So, as for an owner's (protocol/seen_note.hpp), what
   /// they replace is kept only within `undo_bytes`.
   bool is_seen_by_all = false;
+  /// A write that replaces a stub is refused if it would take more memory than this.
+  std::int64_t memory_bytes = INT64_MAX;
 };
 
 /// How far a copy that is set aside has taken back the writes above the cutoff.
@@ -167,10 +169,13 @@ class ShardCopy {
   void read_newer(Lane& lane, protocol::Version above, std::optional<std::uint64_t>& cursor,
                   absl::FunctionRef<bool(protocol::ContainerId, const Object&)> take);
 
-  // These four are in shard_snapshots.cpp.
+  // These six are in shard_snapshots.cpp.
   /// Returns the shard's epoch, or zero if it takes no snapshot.
   protocol::Epoch freeze(SnapshotId id);
   void thaw(SnapshotId id);
+  std::optional<ShardSnapshots::TableName> kept_table_after(const ShardSnapshots::TableName& name);
+  /// It lasts until the lane quiesces.
+  Table* find_kept_table(const ShardSnapshots::TableName& name);
   void end_snapshot(Lane& lane, SnapshotId id);
   SnapshotRead read_snapshot(Lane& lane, SnapshotId id, protocol::ContainerId container,
                              std::optional<std::uint64_t>& cursor, ShardSnapshots::Take take);

@@ -104,6 +104,26 @@ bool ShardSnapshots::is_frozen() const {
   return std::ranges::any_of(snapshots_, [](const auto& entry) { return entry.second.is_frozen; });
 }
 
+std::optional<ShardSnapshots::TableName> ShardSnapshots::table_after(const TableName& name) const {
+  if (name.snapshot != 0 && !name.is_dropped) return TableName{name.snapshot, name.container, true};
+  for (auto next = snapshots_.lower_bound(name.snapshot); next != snapshots_.end(); ++next) {
+    const auto& parts = next->second.parts;
+    const auto part =
+        next->first == name.snapshot ? parts.upper_bound(name.container) : parts.begin();
+    if (part != parts.end()) return TableName{next->first, part->first};
+  }
+  return std::nullopt;
+}
+
+Table* ShardSnapshots::find_table(const TableName& name) const {
+  const auto snapshot = snapshots_.find(name.snapshot);
+  if (snapshot == snapshots_.end()) return nullptr;
+  const auto part = snapshot->second.parts.find(name.container);
+  if (part == snapshot->second.parts.end()) return nullptr;
+  if (!name.is_dropped) return part->second.replaced.get();
+  return part->second.dropped ? part->second.dropped->get() : nullptr;
+}
+
 void ShardSnapshots::end(Lane& lane, SnapshotId id) {
   const auto ended = snapshots_.extract(id);
   if (!ended.empty()) discard_parts(lane, ended.mapped());
@@ -250,6 +270,17 @@ protocol::Epoch ShardCopy::freeze(SnapshotId id) {
   if (readable() == nullptr) return 0;
   if (!snapshots_) snapshots_ = std::make_unique<ShardSnapshots>(store_, heap_, range_);
   return snapshots_->begin(id, std::max(newest_, saved_), saved_) ? epochs_.shard : 0;
+}
+
+std::optional<ShardSnapshots::TableName> ShardCopy::kept_table_after(
+    const ShardSnapshots::TableName& name) {
+  const std::lock_guard hold(lock_);
+  return snapshots_ ? snapshots_->table_after(name) : std::nullopt;
+}
+
+Table* ShardCopy::find_kept_table(const ShardSnapshots::TableName& name) {
+  const std::lock_guard hold(lock_);
+  return snapshots_ ? snapshots_->find_table(name) : nullptr;
 }
 
 void ShardCopy::thaw(SnapshotId id) {

@@ -41,6 +41,12 @@ class ShardSnapshots {
     bool needs_values = true;
   };
 
+  struct TableName {
+    SnapshotId snapshot = 0;
+    protocol::ContainerId container = 0;
+    bool is_dropped = false;
+  };
+
   ShardSnapshots(Store& store, protocol::HeapId heap, HashRange range)
       : store_(store), heap_(heap), range_(range) {}
 
@@ -53,6 +59,10 @@ class ShardSnapshots {
   /// Empty once it has ended.
   std::optional<protocol::Version> cut_of(SnapshotId id) const;
   bool is_frozen() const;
+
+  /// For whoever spills the tables that are kept. A name may have no table.
+  std::optional<TableName> table_after(const TableName& name) const;
+  Table* find_table(const TableName& name) const;
 
   /// Lets the cache misses of `before_write` overlap.
   void prefetch(std::span<const ContainerWrite> writes) const;

@@ -32,6 +32,13 @@ void Walk::await_values(const Table& table, absl::FunctionRef<bool(const Object&
   }
 }
 
+bool Walk::awaits_record(const Object& stray) {
+  awaits_value_ = stray.spilled() && lane_->read_record(stray, Access::kAlone).status ==
+                                         RecordReader::Status::kAwaited;
+  if (awaits_value_) --next_;
+  return awaits_value_;
+}
+
 void Walk::list_again_from(std::uint64_t hash) {
   unlisted_ = std::max(hash, listed_from_);
   pending_.clear();

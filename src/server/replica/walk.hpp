@@ -46,6 +46,7 @@ class Walk {
         const auto key = std::string_view(keys_).substr(item.offset, item.key_bytes);
         found.object = table->find_or_stray(item.hash, key);
         if (found.object == nullptr && !item.stray) continue;
+        if (item.stray && found.object != nullptr && awaits_record(*found.object)) return;
         if (found.object == nullptr || found.object->key() != key ||
             (item.stray && table->guess_key(*lane_, found))) {
           return list_again_from(item.hash);
@@ -97,6 +98,8 @@ class Walk {
 
   void list(const Table& table);
   void list_again_from(std::uint64_t hash);
+  /// Steps back if it is a stub, and the record that would show its key is on its way.
+  bool awaits_record(const Object& stray);
   /// Steps back, and asks flash for all that has been listed.
   void await_values(const Table& table, absl::FunctionRef<bool(const Object&)> needs_value);
 

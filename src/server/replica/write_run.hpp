@@ -102,7 +102,8 @@ class WriteRun {
             allowed.for_any && has_room_,
             std::min(allowed.undo_bytes, room),
             allowed.for_tombstones,
-            allowed.is_seen_by_all};
+            allowed.is_seen_by_all,
+            room};
   }
 
  private:

@@ -49,6 +49,11 @@ std::uint64_t Store::compacted_bytes() const {
   return bytes;
 }
 
+bool Store::is_past_memory() const {
+  return compacted_bytes() > total(&LaneFlash::spillable_bytes) +
+                                 ((flash_->options().memory_bytes + budget_.plan().held_bytes) / 2);
+}
+
 TableId Store::new_table_id() {
   const std::lock_guard hold(tables_lock_);
   if (free_ids_.empty()) {

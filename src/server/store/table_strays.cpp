@@ -2,14 +2,16 @@
 //
 // A checksum starts from the key's hash, so a stray with a sound value knows its key when it sees
 // it. So does any stray that is shown its own version. A stub has no checksum at hand, and takes a
-// key of its cell that is one bit away. A stray stays in its entry. Where the index needs more of a
-// position than that gives, it goes to the start of its cell.
+// key of its cell that is one bit away, but no guess that its record does not bear out. A stray
+// stays in its entry. Where the index needs more of a position than that gives, it goes to the
+// start of its cell.
 #include <bit>
 #include <climits>
 #include <mutex>
 #include <string>
 
 #include "base/check.hpp"
+#include "protocol/checksum.hpp"
 #include "server/store/table.hpp"
 
 namespace farheap::server {
@@ -94,13 +96,24 @@ bool Table::restore_key_locked(Lane& lane, std::uint64_t hash, std::string_view 
 }
 
 bool Table::guess_key(Lane& lane, const HashedObject& stray) {
+  // Of all the keys that are tried, a wrong one may well lie in a stub's cell.
+  std::optional<FlashValue> spilled;
+  if (stray.object->spilled()) {
+    const RecordReader::Result read = lane.read_record(*stray.object, Access::kAlone);
+    if (read.status != RecordReader::Status::kLoaded) return false;
+    spilled = read.value;
+  }
+  const auto may_be_its = [&](std::uint64_t hash) {
+    return !is_stray(hash, position_of(stray.hash)) &&
+           (!spilled || protocol::object_checksum(hash, spilled->bytes) == spilled->checksum);
+  };
   std::string key(stray.object->key());
   for (char& byte : key) {
     const char stored = byte;
     for (int bit = 0; bit < CHAR_BIT; ++bit) {
       byte = static_cast<char>(stored ^ (1 << bit));
       const std::uint64_t hash = hash_of(key);
-      if (!is_stray(hash, position_of(stray.hash)) && restore_key(lane, hash, key)) return true;
+      if (may_be_its(hash) && restore_key(lane, hash, key)) return true;
     }
     byte = stored;
   }
