@@ -21,9 +21,11 @@ A throwaway build confirmed it. There `seal` returned the open ticket without cl
 
 Each of those four runs lasted 30 s, with three servers, 15 ms added to each sync and a budget of 96 MiB. They ran once each, at a load average of 80 to 100 on 32 cores, and the checker found no wrong answer. With no groups, the check's own run had a longest flush of 3.5 s.
 
-**Fix.** None yet, since it was found just before the release, in the code that orders saves. The proposal is that build's rule. A caller that only waits for a ticket asks for its batch to be closed, and the pump closes it as soon as it could be sent, without the timer's 8 ms. A batch would still close early when its journal is full.
+**Fix.** A caller that only waits for a ticket calls `Outbox::send_all`. While a group is unsaved and a closed batch is ahead, that leaves the batch open, and the pump closes it as soon as it could be sent, without the timer's 8 ms. A batch still closes early when its journal is full.
+`seal` stays for the three callers that need a boundary between two tickets: `end_batch`, the waits between heaps in `foreign_objects.cpp`, and a heap's end.
 
-The throwaway build changed every caller of `seal`. A real fix must tell those that wait from those that may need a boundary between two tickets, such as `end_batch` and the waits between heaps in `foreign_objects.cpp`.
-Merging closed batches in the pump would leave the callers alone. But it must keep only the newest copy of each key, and keep first copies and drops in order. It was not tried.
+Merging closed batches in the pump would have left the callers alone. But it must keep only the newest copy of each key, and keep first copies and drops in order. It was not tried.
 
-**Test.** `OutboxRoundsTest.KnownBugTasksThatFlushGroupsEachWaitForAllBeforeThem`, which counts rounds and is expected to fail. The two tests before it leave out the groups, and the flushes.
+**Test.** `OutboxRoundsTest.SoDoTasksThatFlushGroups`, which counts 8 rounds or fewer where there were 100, and `ABatchThatIsAwaitedBehindGroupsWaitsForNoTimer`.
+
+**Cost.** Behind a batch of groups, a flush also waits for the later writes that join its batch.

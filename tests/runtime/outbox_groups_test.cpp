@@ -1,6 +1,5 @@
 // Atomic groups in the outbox, against a model pool in which a crash may come after any step, and
 // keep any prefix of what each shard has in flight.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -324,7 +323,7 @@ class OutboxRoundsTest : public OutboxGroupsTest {
       turn(task % (kKeys - 1));
       pump_for(500us);
     }
-    const Ticket ticket = outbox.seal();
+    const Ticket ticket = outbox.send_all();
     int rounds = 0;
     for (pump_for(15ms); rounds < 1000 && !outbox.is_saved(ticket); ++rounds) {
       pool.acknowledge_all();
@@ -341,7 +340,7 @@ class OutboxRoundsTest : public OutboxGroupsTest {
 TEST_F(OutboxRoundsTest, TasksThatFlushPlainWritesShareOneRound) {
   const int rounds = rounds_to_flush_after([this](std::uint64_t key) {
     write_plain(key);
-    outbox.seal();
+    outbox.send_all();
   });
   EXPECT_EQ(rounds, 1);
 }
@@ -352,13 +351,24 @@ TEST_F(OutboxRoundsTest, GroupsThatComeBehindABatchShareTheNext) {
   EXPECT_LE(rounds, 2 * kRoundsOfGroups);
 }
 
-// Expected to fail: journal/bugs/flushes-of-groups-take-turns.md.
-TEST_F(OutboxRoundsTest, KnownBugTasksThatFlushGroupsEachWaitForAllBeforeThem) {
+TEST_F(OutboxRoundsTest, SoDoTasksThatFlushGroups) {
   const int rounds = rounds_to_flush_after([this](std::uint64_t key) {
     write_group({key, key + 1});
-    outbox.seal();
+    outbox.send_all();
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(rounds, 2 * kRoundsOfGroups), "rounds");
+  EXPECT_LE(rounds, 2 * kRoundsOfGroups);
+}
+
+TEST_F(OutboxRoundsTest, ABatchThatIsAwaitedBehindGroupsWaitsForNoTimer) {
+  write_group({0, 1});
+  outbox.send_all();
+  write_group({2, 3});
+  const Ticket ticket = outbox.send_all();
+  for (int step = 0; step < 1000 && !outbox.is_saved(ticket); ++step) {
+    outbox.pump(now);
+    pool.acknowledge_all();
+  }
+  EXPECT_TRUE(outbox.is_saved(ticket));
 }
 
 }  // namespace

@@ -356,13 +356,13 @@ bool CoreHeap::save_unguarded() {
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // The pool is out of reach, and the barrier goes on.
   }
-  const Ticket ticket = outbox_.seal();
+  const Ticket ticket = outbox_.send_all();
   wait_until([&] { return outbox_.has_failed() || outbox_.is_saved(ticket); });
   return !outbox_.has_failed();
 }
 
 bool CoreHeap::try_save_objects_alone() try {
-  if (!barrier_.guard_waits().is_held_up() && !outbox_.is_saved(outbox_.seal())) return false;
+  if (!barrier_.guard_waits().is_held_up() && !outbox_.is_saved(outbox_.send_all())) return false;
   barrier_.flush({Flush::Scope::kObjects});
   return true;
 } catch (const Error&) {
@@ -371,7 +371,7 @@ bool CoreHeap::try_save_objects_alone() try {
 
 void CoreHeap::start_flush() {
   barrier_.start(Flush::Scope::kEverything);
-  outbox_.seal();
+  outbox_.send_all();
 }
 
 bool CoreHeap::is_ending() {
@@ -555,12 +555,12 @@ void CoreHeap::allow_mirrors(const MirrorFormat& format, std::function<bool()> m
 }
 
 void CoreHeap::save_queued() {
-  const Ticket ticket = outbox_.seal();
+  const Ticket ticket = outbox_.send_all();
   wait_for_pool([&] { return outbox_.is_saved(ticket); });
 }
 
 void CoreHeap::save_queued(std::uint64_t hash) {
-  const Ticket ticket = outbox_.seal();
+  const Ticket ticket = outbox_.send_all();
   wait_for_pool([&] { return outbox_.is_saved(ticket, hash); });
 }
 

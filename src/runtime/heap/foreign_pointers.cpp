@@ -78,7 +78,7 @@ bool ForeignPointers::has_unsaved_removals(bool may_objects_hold) const {
   Outbox& outbox = heap_.outbox();
   if (is_holder_) {
     return heap_.has_unsaved_plain_writes() || heap_.hooks().is_behind_clear(nullptr) ||
-           !outbox.is_saved(outbox.seal());
+           !outbox.is_saved(outbox.send_all());
   }
   return may_objects_hold && heap_.has_unsaved_objects();
 }

@@ -206,7 +206,7 @@ void Barrier::wait_for(FunctionRef<bool()> ready) {
 // The guard may last long, so rounds that wait for none go ahead meanwhile. It is the only
 // thing in the way once all that was queued before is saved.
 void Barrier::wait_for_guard(FunctionRef<bool()> try_save) {
-  const Ticket queued = outbox_.seal();
+  const Ticket queued = outbox_.send_all();
   GuardWaits callers_own;
   const GuardWaits::Wait shown(is_in_own_task() ? &guard_waits_ : &callers_own);
   const auto try_or_show = [&] {
@@ -247,7 +247,7 @@ std::shared_ptr<Barrier::Round> Barrier::take_round_that_may_pass(bool waits_for
 }
 
 void Barrier::rethrow_after_guard_wait() {
-  if (!outbox_.is_saved(outbox_.seal())) throw;
+  if (!outbox_.is_saved(outbox_.send_all())) throw;
   throw_held_up_by_guard();
 }
 
@@ -262,7 +262,7 @@ void Barrier::wait_for_room() {
 }
 
 void Barrier::wait_until_saved() {
-  const Ticket ticket = outbox_.seal();
+  const Ticket ticket = outbox_.send_all();
   wait_for([&] { return outbox_.is_saved(ticket); });
 }
 

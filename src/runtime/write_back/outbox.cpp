@@ -132,6 +132,17 @@ void Outbox::close(Ticket ticket) {
   }
 }
 
+// Batches of groups go one at a time, so callers that each closed one would wait for all the rest.
+Ticket Outbox::send_all() {
+  const Ticket ticket = used_;
+  if (unsaved_group_bytes() == 0 || ticket != open_ticket() || ticket == saved_ticket() + 1) {
+    close(ticket);
+  } else if (raise(awaited_, ticket)) {
+    ports_.wake(true);
+  }
+  return ticket;
+}
+
 Ticket Outbox::seal() {
   const Ticket ticket = used_;
   close(ticket);
@@ -176,7 +187,7 @@ void Outbox::close_if_due(Instant now) {
   const Duration patience =
       is_dear ? kGatherTimeBehindOthers
               : std::max(kGatherTime, batch_bytes_ * kGatherTimePerByteOfFullBatch);
-  if (open_bytes_ < batch_bytes_ && now - open_since_ < patience) return;
+  if (awaited_ != open && open_bytes_ < batch_bytes_ && now - open_since_ < patience) return;
   open_since_ = Instant::max();
   close(open);
 }

@@ -150,7 +150,10 @@ class Outbox {
   }
   /// Copies write-locked entries out, so that a restart sees all of them or none.
   void save_together(std::span<Copy> copies, std::uint32_t thread);
-  /// Sends everything so far, and returns the ticket that covers it.
+  /// Sends everything so far as soon as it can go, and returns the ticket that covers it. Later
+  /// copies may share that.
+  Ticket send_all();
+  /// The same, but later copies get a later ticket.
   Ticket seal();
 
   /// Whether all copies up to this ticket are saved.
@@ -323,6 +326,8 @@ class Outbox {
   std::atomic<Ticket> used_{0};
   /// The newest with a first copy of an entry that was not dirty, which others may refer to.
   std::atomic<Ticket> referable_{0};
+  /// The newest that a caller waits for, and has left to the pump to close.
+  std::atomic<Ticket> awaited_{0};
   /// The newest that most shards saved a while before the rest.
   std::atomic<Ticket> overdue_{0};
   /// Roughly what has been copied since a batch was last collected.
