@@ -180,7 +180,8 @@ TEST_F(LostCache, ClearDropsAllThatIsSoundAndReportsTheRest) {
   fill_and_lose_shards();
   clear_and_expect_one_report();
   EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
-  EXPECT_FALSE(cache().empty());
+  EXPECT_THROW(static_cast<void>(cache().empty()), DataLost);
+  EXPECT_THROW(static_cast<void>(cache().size()), DataLost);
   restart();
   EXPECT_EQ(count_sound_entries(0, kCapacityEntries), 0);
 }

@@ -175,8 +175,9 @@ void SecondChance::require_full_count() const {
   throw DataLost("some of a cache's entries may be lost, so it cannot account for all of them");
 }
 
-// While their shard is lost, they count as its other entries do.
+// While their shard is lost, entries that were erased unread count as its others do.
 bool SecondChance::may_count_erased() const {
+  if (counts_cleared_) return true;
   if (!has_erased_unread_) return false;
   const runtime::LostShards& lost = unwrap(space_).heap().lost_shards();
   for (protocol::ShardIndex shard = 0; shard < shards_with_unread_.size(); ++shard) {
@@ -521,9 +522,8 @@ void SecondChance::cut_off() {
 
 void SecondChance::drop_cut_off() {
   sweep_whole_line();
+  counts_cleared_ = entries_ != 0 && (has_lost_victims_ || relisting_.has_met_loss());
   require_full_count();
-  if (entries_ == 0 || !(has_lost_victims_ || relisting_.has_met_loss())) return;
-  throw DataLost("a cache has dropped all of its entries but those that are lost");
 }
 
 // Every record that exists at the call has been judged, by someone, when it returns.

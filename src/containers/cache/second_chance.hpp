@@ -155,6 +155,8 @@ class SecondChance {
   std::atomic<bool> has_lost_victims_{false};
   std::atomic<std::uint64_t> victim_recalls_{0};
   std::atomic<bool> has_erased_unread_{false};
+  /// The last clear could not reach some entries, which the totals still have.
+  std::atomic<bool> counts_cleared_{false};
   std::vector<std::atomic<bool>> shards_with_unread_;
   /// What the totals held when a loss had left nothing to drop. It no longer takes up capacity.
   std::atomic<std::uint64_t> written_off_bytes_{0};
