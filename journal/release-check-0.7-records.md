@@ -80,7 +80,7 @@ It needs no fault, and no starved machine. These runs had 15 ms added to each sy
 
 In 71041 one eviction took 2 to 5 s. By reading, each eviction or flush seals a batch of its own, and batches with groups go one at a time, at three or four syncs each, and are never merged. [A trial confirmed that](bugs/flushes-of-groups-take-turns.md), and it is open.
 
-**A guarded write in a full pool throws `Unavailable`,** as the [known issues](../docs/known-issues.md) say under "Growing write". Such runs count as failed here.
+**A guarded write in a full pool throws `Unavailable`,** as the [known issues](../README.md#known-issues) say under "Growing write". Such runs count as failed here.
 Five of the final pass did, and every such error in them had that message. Three of the third pass did, just after a change to the pool's credit. So five of its scenarios were run on f4c80f74 with the same seeds, and three failed there too.
 
 **Once, a crash beside two planned stops left the heap locked** (74005). Two of four servers with no disk were handing their shards over as the owner and three openers were killed, and ended 0.5 s later. The next open threw `HeapInUse`, and the rig ran `heap release`.

@@ -61,7 +61,7 @@ No control was run, but for those that a script runs itself. In the first pass 3
 |---|---|---|
 | `each-handover-leaks-what-temporaries-own` | **Showed:** 2,000 objects stayed. | It held in 15 more runs. A test with a pause point shows it every time. Fixed. |
 | `large-miss-stays-with-a-slow-server` | Showed: one miss of 24 took 14 s. | It held twice, with 2.0 and 3.3 s at most. Sound copies took up to 1 s for 16 MiB on this machine, and a copy that seems about as slow is not asked. That is the likely cause, and was not shown. The rule is 0.6.0's. |
-| `call-agent-waits-for-the-whole-repair`, `discards-use-up-the-room-kept-for-misses`, `group-waits-for-a-server-that-has-none-of-its-keys`, `static-handle-in-tasks-hangs-thread`, `locked-memory-splits-into-mappings`, `server-start-undoes-patched-code` | Showed | Each is a [known issue](../docs/known-issues.md). |
+| `call-agent-waits-for-the-whole-repair`, `discards-use-up-the-room-kept-for-misses`, `group-waits-for-a-server-that-has-none-of-its-keys`, `static-handle-in-tasks-hangs-thread`, `locked-memory-splits-into-mappings`, `server-start-undoes-patched-code` | Showed | Each is a [known issue](../README.md#known-issues). |
 | `hash-map-loop-in-group-throws` | `UsageError` | Intended since 0.6.0 |
 | `temporaries-hoard-credit`, `thread-local-destructor-leaks-each-thread`, `closed-heaps-hold-up-a-failover`, `crashed-groups-overfill-a-pool-when-reopened` | Out of time, at a load of 150 to 200 | Unchanged, each held: in 35, 48, 101 and 152 s. |
 | `job-in-hand-at-takeover-frees-flushed-payload`, `unseen-fenced-error-lets-process-exit-zero` | A plain open no longer takes the heap. | Held with `heap release` |

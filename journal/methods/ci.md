@@ -50,7 +50,7 @@ CTest starts the tests with the highest `COST` first, so give one to any that ta
 
 ## Known bugs
 
-Each of the [known issues](../../docs/known-issues.md) has a test, unless its row says otherwise. Some are ordinary tests with `KnownBug` in their
+Each of the [known issues](../../README.md#known-issues) has a test, unless its row says otherwise. Some are ordinary tests with `KnownBug` in their
 names, which pass only while the bug shows. Each folder of `tests/known_bugs` shows one of the others
 on real processes, in network and process namespaces of its own. It holds `case.sh`, which can call
 what `pool.sh` defines, and any programs: `NAME.cpp`, or `NAME.cc` if the script builds it itself. The script's top gives the promise and the
@@ -63,7 +63,8 @@ cause, with line numbers as in the code in which it was found.
 | `held` | It exits 0, and has a `# timing` line, which says that the bug may not show every time. | No |
 | `FAILED` | It exits 0 and has no such line, or a program does not compile. | Yes |
 
-`# seconds: N` is a case's usual time, which orders the run. `# limit: N` replaces the limit of 180 s.
+`# seconds: N` is a case's usual time, which orders the run. `# limit: N` replaces the limit of 180 s. A case with a `# slow` line is only compiled, unless it is named.
+A name such as CORE-27 at the top of a case is its finder's label for the promise that it quotes.
 
 | Variable | Effect |
 |---|---|

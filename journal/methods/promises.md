@@ -127,7 +127,7 @@ Each object comes back at its own newest saved version. [Containers](../../docs/
 | A root's record, layout or header, and its four [mirrors](../../docs/internals/heap-format.md#mirrors) | `LostRecords.LimitMirrors*`, `MirrorShards.*` |
 | The same, in a heap that 0.3.0 opened last, and so has no mirrors | `LostRecords.AHeapThatAnEarlierReleaseOpenedLast*` |
 | The record of [what a heap's pointers hold](../../docs/internals/heap-format.md#pointers), before 0.5.0 has made its spare copies | `LostSettings.AnImportThatHasLost*`, `LostSettings.AHeapWithoutIts*` |
-| A block of the [undo copy](../../docs/reference/containers.md#sorting-and-rearranging) of a `sort` or `rearrange`, and its spare. That takes three servers, or two in a pool with no room for spares, but see the [known issues](../../docs/known-issues.md). | `LossOfUndoBlocks.*` |
+| A block of the [undo copy](../../docs/reference/containers.md#sorting-and-rearranging) of a `sort` or `rearrange`, and its spare. That takes three servers, or two in a pool with no room for spares, but see the [known issues](../../README.md#known-issues). | `LossOfUndoBlocks.*` |
 | A node of a `List` | `LostListNodes.*` |
 | An inner node of an `OrderedMap` | `LostRecords.ALeafBelow*`, `LostRecords.LeavesBelow*` |
 
