@@ -33,6 +33,7 @@ namespace {
 constinit std::mutex open_heaps_mutex;
 constinit OpenHeaps* open_heaps = nullptr;
 constinit std::atomic<bool> lost_writes_unheard{false};
+constinit std::atomic<bool> has_settled_early{false};
 
 const Arena& arena_of(const CoreHeap& heap) { return heap.engine().store().arena; }
 
@@ -75,6 +76,7 @@ void disown_parents_heaps() {
   for (const auto& heap : *open_heaps) heap->disown_in_child();
   open_heaps->clear();
   lost_writes_unheard = false;
+  has_settled_early = false;
   Scheduler::disown_tasks_in_child();
 }
 
@@ -108,10 +110,11 @@ bool save_at_exit(CoreHeap& heap) {
   return true;
 }
 
-void settle_at_exit(int status, void* /*argument*/) {
+void settle_at_exit(int status, void* argument);
+
+void settle() {
   const Uncancellable uncancellable;
   AbandonedPins::note_exit();
-  const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
   for (const auto& heap : copy_of_open_heaps()) heap->revoke_abandoned(AbandonedPins::Kind::kAll);
   return_unused_credit(save_behind_gates(save_at_exit, settle_at_exit));
   if (AbandonedPins::has_lost_write()) {
@@ -119,8 +122,24 @@ void settle_at_exit(int status, void* /*argument*/) {
     lost_writes_unheard = true;
   }
   if (print_unseen_failures()) lost_writes_unheard = true;
+}
+
+void fail_if_writes_were_lost(int status) {
+  const Uncancellable uncancellable;
+  const bool succeeds = (status & 0xFF) == EXIT_SUCCESS;
   // glibc goes on with the remaining handlers, and takes the new status.
   if (succeeds && lost_writes_unheard) std::exit(EX_IOERR);  // NOLINT(concurrency-mt-unsafe)
+}
+
+void settle_at_exit(int status, void* /*argument*/) {
+  settle();
+  fail_if_writes_were_lost(status);
+}
+
+// A write after an early settling has ordered a flush of its own.
+void settle_once_at_exit(int status, void* /*argument*/) {
+  if (!has_settled_early) settle();
+  fail_if_writes_were_lost(status);
 }
 
 // Before the program's static objects are made, so that the exit handler runs after they have gone.
@@ -131,7 +150,7 @@ void settle_at_exit(int status, void* /*argument*/) {
     // Only `exit` ends the first thread's objects, and it does so before the static ones.
     thread_local const absl::Cleanup at_exit = [] { AbandonedPins::note_exit(); };
   }
-  FARHEAP_CHECK(on_exit(settle_at_exit, nullptr) == 0);
+  FARHEAP_CHECK(on_exit(settle_once_at_exit, nullptr) == 0);
   exit_with_last_thread();
 }
 
@@ -186,6 +205,12 @@ OpenHeaps copy_of_open_heaps() {
   const NoFork no_fork;
   const std::lock_guard lock(open_heaps_mutex);
   return *open_heaps;
+}
+
+bool settle_before_exit() {
+  settle();
+  has_settled_early = true;
+  return !lost_writes_unheard;
 }
 
 bool flush_or_report(CoreHeap& heap) noexcept {

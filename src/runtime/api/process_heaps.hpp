@@ -17,6 +17,10 @@ void list_open_heap(std::shared_ptr<CoreHeap> heap);
 void unlist_open_heap(const CoreHeap& heap);
 OpenHeaps copy_of_open_heaps();
 
+/// Does now what `exit` would, for an interpreter that may end by `_exit` or a signal instead.
+/// False if writes were lost, which it has said.
+bool settle_before_exit();
+
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.
 bool flush_or_report(CoreHeap& heap) noexcept;
