@@ -158,10 +158,6 @@ ArrowArray export_column(Column from, LogicalType logical) {
   return make_array(std::move(memory), rows, is_text ? 3 : 2, 0);
 }
 
-bool is_bad_text(const Field& field, const Column& column) {
-  return field.logical != LogicalType::binary() && !has_only_utf8(column);
-}
-
 ArrowArray export_columns(const Schema& schema, agents::Columns columns) {
   const std::size_t rows = columns.empty() ? 0 : agents::row_count(columns);
   auto arrays = std::make_unique<ArrayMemory>(columns.size());
@@ -172,6 +168,10 @@ ArrowArray export_columns(const Schema& schema, agents::Columns columns) {
 }
 
 }  // namespace
+
+bool frame::is_bad_text(const Field& field, const Column& column) {
+  return field.logical != LogicalType::binary() && !has_only_utf8(column);
+}
 
 frame::ArrowOwner<ArrowSchema> frame::export_schema(const Schema& schema) {
   auto fields = std::make_unique<SchemaMemory>(schema.size());
@@ -207,7 +207,7 @@ void export_arrow(Batch batch, ArrowSchema* schema, ArrowArray* array) {
   frame::check_batch(batch);
   for (std::size_t i = 0; i < batch.columns.size(); ++i) {
     Field& field = batch.schema[i];
-    if (is_bad_text(field, batch.columns[i])) field.logical = LogicalType::binary();
+    if (frame::is_bad_text(field, batch.columns[i])) field.logical = LogicalType::binary();
   }
   frame::ArrowOwner<ArrowSchema> fields = frame::export_schema(batch.schema);
   *array = export_columns(batch.schema, std::move(batch.columns));

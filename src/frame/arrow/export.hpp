@@ -9,5 +9,7 @@ namespace farheap::frame {
 
 ArrowOwner<ArrowSchema> export_schema(const Schema& schema);
 ArrowOwner<ArrowArray> export_rows(const Schema& schema, agents::Columns columns);
+/// Whether the field is of text, and the column has a string that is not UTF-8.
+bool is_bad_text(const Field& field, const Column& column);
 
 }  // namespace farheap::frame

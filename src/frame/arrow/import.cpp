@@ -54,6 +54,8 @@ class Slice {
   const char* bytes(std::int64_t row, std::int64_t width) const {
     return buffer(1) + place(row) * width;
   }
+  /// Whether the rows lie one after another.
+  bool is_run() const { return picked_ == nullptr; }
   template <class T>
   T value(std::int64_t row) const {
     return protocol::load<T>(bytes(row, sizeof(T)));
@@ -242,8 +244,73 @@ Imported import_column(const ArrowSchema& schema, const Slice& slice) {
   return import_column(*schema.dictionary, Slice(*entries, values.column));
 }
 
+/// An import has made each NaN a null.
+bool has_nan(const ArrowSchema& schema, const Slice& slice, const Column& imported) {
+  if (imported.type != ColumnType::kFloat64 || imported.valid.empty()) return false;
+  if (schema.dictionary != nullptr) {
+    const Column picked = import_values(schema.format, slice).column;
+    return has_nan(*schema.dictionary, Slice(*slice.array().dictionary, picked), imported);
+  }
+  if (std::string_view(schema.format) == "n") return false;
+  for (std::int64_t row = 0; row < slice.rows(); ++row) {
+    if (imported.is_null(static_cast<std::size_t>(row)) && !slice.is_null(row)) return true;
+  }
+  return false;
+}
+
+std::size_t sum_of_lengths(const Slice& slice, auto length_at) {
+  std::size_t bytes = 0;
+  for (std::int64_t row = 0; row < slice.rows(); ++row) {
+    if (!slice.is_null(row)) bytes += length_at(row);
+  }
+  return bytes;
+}
+
+template <class Offset>
+std::size_t string_bytes(const Slice& slice) {
+  const auto between = [&](std::int64_t first, std::int64_t last) {
+    const auto begin = slice.value<Offset>(first);
+    const auto end = protocol::load<Offset>(slice.bytes(last, sizeof(Offset)) + sizeof(Offset));
+    require(begin >= 0 && begin <= end, "has offsets that do not ascend");
+    return static_cast<std::size_t>(end - begin);
+  };
+  if (slice.is_run() && slice.array().null_count == 0) return between(0, slice.rows() - 1);
+  return sum_of_lengths(slice, [&](std::int64_t row) { return between(row, row); });
+}
+
+std::size_t text_bytes(const ArrowSchema& schema, const Slice& slice) {
+  const std::string_view format = schema.format;
+  if (schema.dictionary != nullptr) {
+    require(slice.array().dictionary != nullptr, "has a bad dictionary");
+    const Column picked = import_values(format, slice).column;
+    return text_bytes(*schema.dictionary, Slice(*slice.array().dictionary, picked));
+  }
+  if (format == "u" || format == "z") return string_bytes<std::int32_t>(slice);
+  if (format == "U" || format == "Z") return string_bytes<std::int64_t>(slice);
+  if (format != "vu" && format != "vz") return 0;
+  return sum_of_lengths(
+      slice, [&](std::int64_t row) { return protocol::load<std::uint32_t>(slice.bytes(row, 16)); });
+}
+
 void require_record_batch(bool condition) {
   require(condition, "a frame needs a record batch: a struct array with a child for each field");
+}
+
+/// Calls `visit(name, field, slice)`, and adds the column's name to what that throws.
+void for_each_column(const ArrowSchema& schema, const ArrowArray& array, std::int64_t first,
+                     std::int64_t rows, auto visit) {
+  require_record_batch(schema.format != nullptr && std::string_view(schema.format) == "+s" &&
+                       schema.n_children == array.n_children && array.offset >= 0 &&
+                       array.length >= 0);
+  for (std::int64_t i = 0; i < schema.n_children; ++i) {
+    const ArrowSchema& field = *schema.children[i];
+    const std::string_view name = field.name != nullptr ? field.name : "";
+    try {
+      visit(name, field, Slice(*array.children[i], array.offset + first, rows));
+    } catch (const InvalidArgument& fault) {
+      throw InvalidArgument(fmt::format("the Arrow column {:?} {}", name, fault.what()));
+    }
+  }
 }
 
 }  // namespace
@@ -258,28 +325,32 @@ Schema frame::import_schema(const ArrowSchema& schema) {
 }
 
 Batch frame::import_rows(const ArrowSchema& schema, const ArrowArray& array, std::int64_t first,
-                         std::int64_t rows) {
-  require_record_batch(schema.format != nullptr && std::string_view(schema.format) == "+s" &&
-                       schema.n_children == array.n_children && array.offset >= 0 &&
-                       array.length >= 0);
+                         std::int64_t rows, Nans nans) {
+  Batch batch;
+  const auto add = [&](std::string_view name, const ArrowSchema& field, const Slice& slice) {
+    Imported values = import_column(field, slice);
+    require(nans == Nans::kAsNull || !has_nan(field, slice, values.column),
+            "has a NaN, which a frame cannot hold; to store it as null, pass nan_as_null=True");
+    batch.schema.push_back({std::string(name), values.column.type, values.logical});
+    batch.columns.push_back(std::move(values.column));
+  };
+  for_each_column(schema, array, first, rows, add);
   const Slice whole(array, first, rows);
   for (std::int64_t row = 0; row < whole.rows(); ++row) {
     require(!whole.is_null(row), "the Arrow struct array has null rows; flatten it first");
   }
-
-  Batch batch;
-  for (std::int64_t i = 0; i < schema.n_children; ++i) {
-    const ArrowSchema& field = *schema.children[i];
-    const std::string name = field.name != nullptr ? field.name : "";
-    try {
-      Imported values = import_column(field, Slice(*array.children[i], array.offset + first, rows));
-      batch.schema.push_back({name, values.column.type, values.logical});
-      batch.columns.push_back(std::move(values.column));
-    } catch (const InvalidArgument& fault) {
-      throw InvalidArgument(fmt::format("the Arrow column {:?} {}", name, fault.what()));
-    }
-  }
   return batch;
+}
+
+std::size_t frame::imported_bytes(const ArrowSchema& schema, const ArrowArray& array,
+                                  std::int64_t first, std::int64_t rows) {
+  std::size_t bytes = 0;
+  for_each_column(schema, array, first, rows,
+                  [&](std::string_view /*name*/, const ArrowSchema& field, const Slice& slice) {
+                    bytes += (static_cast<std::size_t>(rows) * agents::kCellBytes) +
+                             text_bytes(field, slice);
+                  });
+  return bytes;
 }
 
 Batch import_arrow(ArrowSchema* schema, ArrowArray* array) {

@@ -11,17 +11,12 @@
 #include "frame/query/row_scan.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/lost_keys.hpp"
+#include "runtime/catalog/mirrors.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/headroom.hpp"
 
 namespace farheap::frame {
-
-runtime::Mirrors::Payment pay_for_mirrors(const ObjectSpace& frame,
-                                          FunctionRef<std::size_t(std::size_t)> header_bytes) {
-  runtime::Space& space = unwrap(frame);
-  return space.heap().catalog().mirrors().pay(space, kHeaderKey, header_bytes);
-}
 
 namespace {
 
@@ -30,6 +25,13 @@ using agents::Columns;
 constexpr std::uint64_t kReserveGroups = 64;
 constexpr std::size_t kMaxHeaderBytes = 2 * kMaxChunkBytes;
 constexpr std::size_t kMaxTailAppendRows = 256;
+
+/// For a header that is about to change. `header_bytes` gives its new size from its old.
+runtime::Mirrors::Payment pay_for_mirrors(const ObjectSpace& frame,
+                                          FunctionRef<std::size_t(std::size_t)> header_bytes) {
+  runtime::Space& space = unwrap(frame);
+  return space.heap().catalog().mirrors().pay(space, kHeaderKey, header_bytes);
+}
 
 /// Adds a group to the tail, and returns the bytes that go after the rest of it.
 std::string extend_tail(Header& header, agents::EncodedGroup& group) {
@@ -49,6 +51,15 @@ void erase_uncounted_groups(const ObjectSpace& space, const Extent& stored, std:
 }
 
 }  // namespace
+
+void put_header(const ObjectSpace& frame, std::string_view bytes, const QueryStop& stop) {
+  const auto payment = pay_for_mirrors(frame, [&](std::size_t) { return bytes.size(); });
+  for (runtime::Headroom headroom(unwrap(frame), kHeaderKey, bytes.size());; headroom.wait()) {
+    WritePin pin = frame.write(kHeaderKey);
+    stop.check();
+    if (unwrap(frame).try_resize(pin, headroom, bytes)) return;
+  }
+}
 
 void erase_lost_append(const ObjectSpace& space, const Extent& stored) {
   ReadPin pin = space.read(kReservationKey);
@@ -163,9 +174,7 @@ void Appender::commit() {
                 .type_codes = header_.type_codes,
                 .dropped = header_.dropped};
   const std::string tail = extend_tail(header, last);
-  const std::string bytes = encode_header(header) + tail;
-  const auto payment = pay_for_mirrors(space_, [&](std::size_t) { return bytes.size(); });
-  space_.put(kHeaderKey, bytes);
+  put_header(space_, encode_header(header) + tail, stop_);
   committed_ = state_->swept = true;
   if (reserved_groups_ == 0) return;
   try {

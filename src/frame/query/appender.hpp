@@ -13,7 +13,6 @@
 #include "frame/query/group_writer.hpp"
 #include "frame/query/job.hpp"
 #include "frame/query/table.hpp"
-#include "runtime/catalog/mirrors.hpp"
 
 namespace farheap::frame {
 
@@ -59,9 +58,9 @@ void erase_lost_append_on_opening(const ObjectSpace& space);
 /// having done nothing, if they do not fit there or the frame does not have this schema.
 bool try_append_to_tail(const ObjectSpace& space, const Batch& rows);
 
-/// For a header that is about to change. `header_bytes` gives its new size from its old.
-runtime::Mirrors::Payment pay_for_mirrors(const ObjectSpace& frame,
-                                          FunctionRef<std::size_t(std::size_t)> header_bytes);
+/// Commits an append or a drop. No wait comes between its last look at `stop` and the change, so a
+/// call that was stopped while it waited never takes effect later.
+void put_header(const ObjectSpace& frame, std::string_view bytes, const QueryStop& stop);
 
 /// A new temporary frame beside the job's source, with the rows that `fill` adds.
 ObjectSpace make_result(const Job& job, const Schema& schema, FunctionRef<void(Appender&)> fill);

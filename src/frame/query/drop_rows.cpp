@@ -90,7 +90,7 @@ class Cut {
 
   const Dropped& dropped() const { return header_.dropped; }
 
-  void store(bool is_paid) const {
+  void store(bool is_paid, const QueryStop& stop) const {
     runtime::Space& space = unwrap(now_.space);
     for (std::uint64_t number = dropped().first_copy_key(); const std::string& copy : copies_) {
       const std::string key = protocol::encode(number++);
@@ -100,11 +100,9 @@ class Cut {
     }
     std::string bytes = encode_header(header_);
     for (const std::string& group : tail_) bytes += protocol::encode(group);
-    if (is_paid) {
-      const auto payment = pay_for_mirrors(now_.space, [&](std::size_t) { return bytes.size(); });
-      return now_.space.put(kHeaderKey, bytes);
-    }
+    if (is_paid) return put_header(now_.space, bytes, stop);
     WritePin pin = now_.space.write(kHeaderKey);
+    stop.check();
     space.resize(pin, bytes.size(), bytes, /*unpaid=*/true);
   }
 
@@ -196,7 +194,7 @@ void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOp
   if (unwrap(space).is_flushed()) unwrap(space).heap().catalog().allow_format_5_records();
   bool is_stored = false;
   try {
-    cut.store(/*is_paid=*/true);
+    cut.store(/*is_paid=*/true, options.stop);
     is_stored = true;
   } catch (const PoolFull&) {
     if (!is_all_freed) throw;
@@ -204,7 +202,7 @@ void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOp
   // This is how a full pool gets room, so a frame may owe it for one group at a time.
   if (!is_stored) {
     unwrap(space).save_all();
-    cut.store(/*is_paid=*/false);
+    cut.store(/*is_paid=*/false, options.stop);
   }
   state->note_drop(header.dropped, cut.dropped());
   state->free_unkept_rows();
