@@ -4,7 +4,7 @@
 
 A model that tried 0.6 as a new user could not reach a frame from Python without writing a binding. Frames then refused Polars' strings, decimals, durations and nanosecond times. DuckDB, Polars and pyarrow already have SQL, windows and Parquet, so the package only connects to them.
 
-The versions were Python 3.12, pyarrow 25, DuckDB 1.5.1 and Polars 1.44.
+The versions were Python 3.12, pyarrow 25, DuckDB 1.5.1 and Polars 1.44. This is the first design. Its [exits](python-exits.md), [values](python-values.md), [filters](python-filters.md) and [calls](python-calls.md) have changed since.
 
 ## Getting their filters
 

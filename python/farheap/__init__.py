@@ -5,6 +5,7 @@
         duckdb.sql("select zone, sum(fare) from trips group by zone").show()
 """
 
+from . import _exits
 from ._core import Aggregate, Expr, SortKey, col, count_rows, descending, if_else, lit, row_number
 from ._core import version as __version__
 from ._errors import (
@@ -23,3 +24,5 @@ __all__ = [
     "TypeMismatch", "Unavailable", "UsageError", "View", "__version__", "col", "count_rows",
     "descending", "if_else", "lit", "open", "open_published", "roots", "row_number",
 ]
+
+_exits.install()

@@ -5,21 +5,16 @@ iterator does to the same root, and a flush, first applies the items that wait.
 """
 
 import threading
-from collections.abc import Callable, Iterable
-from typing import Any
+from collections.abc import Iterable
 
+from . import _core
 from ._errors import HandedOver, PartlyDone, Unavailable
-
-# Ctrl-C is noticed between batches.
-BATCH_ITEMS = 4096
-
-Change = Callable[[list[Any]], int | None]
 
 
 class _Batch:
-    def __init__(self, change: Change) -> None:
-        self._change = change
-        self.items: list[Any] = []
+    def __init__(self, table: _core.Map | _core.Cache, has_values: bool) -> None:
+        self._table = table
+        self.items = table.items(has_values)
         self.total = self.steps = 0
         self.error: BaseException | None = None
 
@@ -27,26 +22,14 @@ class _Batch:
         """After a failure it applies no more, so the items that are done are the first ones."""
         if self.error is not None:
             raise self.error
-        try:
-            if self.items:
-                self._apply_until_refused()
-        except BaseException as error:
-            self.error = error
-            self.steps += getattr(error, "steps", 0)
-            raise
-        self.items.clear()
-
-    def _apply_until_refused(self) -> None:
-        try:
-            self._apply(self.items)
-        except (TypeError, ValueError, OverflowError):
-            # One bad item refuses them all.
-            for item in self.items:
-                self._apply([item])
-
-    def _apply(self, items: list[Any]) -> None:
-        self.total += self._change(items) or 0
-        self.steps += len(items)
+        if count := self.items.size():
+            try:
+                self.total += self._table.apply(self.items)
+            except BaseException as error:
+                self.error = error
+                self.steps += getattr(error, "steps", 0)
+                raise
+            self.steps += count
 
 
 class Batches(threading.local):
@@ -59,16 +42,19 @@ class Batches(threading.local):
         for batch in self.waiting.values():
             batch.apply()
 
-    def run(self, root: str, change: Change, items: Iterable[Any]) -> int:
-        """Adds up the results. If the pool fails after the first change, that is `PartlyDone`."""
+    def run(self, root: str, table: _core.Map | _core.Cache, items: Iterable[object],
+            has_values: bool) -> int:
+        """Stores pairs, or erases keys and returns how many were present.
+
+        If the pool fails after the first change, that is `PartlyDone`.
+        """
+        rest = iter(items)
         outer = self.waiting.get(root)
-        batch = self.waiting[root] = _Batch(change)
+        batch = self.waiting[root] = _Batch(table, has_values)
         try:
             try:
-                for item in items:
-                    batch.items.append(item)
-                    if len(batch.items) == BATCH_ITEMS:
-                        batch.apply()
+                while batch.items.fill(rest):
+                    batch.apply()
             finally:
                 batch.apply()
         except (PartlyDone, Unavailable, HandedOver) as error:

@@ -8,10 +8,11 @@ import pyarrow as pa
 import pyarrow.dataset
 
 from . import _core
-from ._appending import append
+from ._appending import append, check_not_loading
 from ._core import Aggregate, Expr, SortKey
 from ._errors import InvalidArgument
 from ._pushdown import Scanner
+from ._versions import checked_version
 
 _ALL_ROWS = 2**64 - 1
 
@@ -101,8 +102,8 @@ class View:
         return self.head(_ALL_ROWS)
 
     def to_pandas(self, **options: Any) -> Any:
-        """The options are those of `pyarrow.Table.to_pandas`."""
-        return self.to_arrow().to_pandas(**options)
+        """The options are those of `pyarrow.Table.to_pandas`. Integers with a null are `Int64`."""
+        return importlib.import_module("farheap._pandas").to_pandas(self.to_arrow(), options)
 
     # These stream them.
 
@@ -137,7 +138,8 @@ class View:
 
 def _scanner_for_duckdb(view: View, columns: list[str] | None = None, filter: Any = None,
                         **_hints: Any) -> Scanner:
-    return Scanner(view._rows, columns, filter, lists_are_hints=True)
+    checked_version("duckdb")
+    return Scanner(view._rows, columns, filter, is_for_duckdb=True)
 
 
 _DATASET = type("View", (pyarrow.dataset.Dataset,), {"scanner": _scanner_for_duckdb})
@@ -151,20 +153,24 @@ class Frame(View):
         super().__init__(frame.rows())
         self._frame = frame
 
-    def append(self, rows: Any, *, drop_time_zones: bool = False) -> None:
+    def append(self, rows: Any, *, drop_time_zones: bool = False,
+               nan_as_null: bool = False) -> None:
         """Adds all of the rows or none, within the budget however many there are.
 
         It takes a view, anything with `__arrow_c_stream__`, a dict of columns, or pyarrow's
         batches, such as those of `ParquetFile.iter_batches()`. A frame keeps no time zone, so it
-        refuses times that have one. With `drop_time_zones`, it stores them in UTC.
+        refuses times that have one. With `drop_time_zones`, it stores them in UTC. Nor does
+        it hold NaN, which it refuses unless `nan_as_null` is set. In pandas, NaN means null.
         """
+        check_not_loading(self._frame)
         if isinstance(rows, View):
             self._frame.append_rows(rows._rows)
         else:
-            append(self._frame, rows, drop_time_zones)
+            append(self._frame, rows, drop_time_zones, nan_as_null)
 
     def drop_rows_before(self, row: int) -> None:
         """Drops the rows whose `row_number()` is lower. The others keep their numbers."""
+        check_not_loading(self._frame)
         self._frame.drop_rows_before(row)
 
     @property

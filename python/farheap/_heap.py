@@ -1,15 +1,11 @@
 """Heaps and their roots."""
 
-import multiprocessing.util
 import os
-import sys
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
 from . import _core
 from ._batches import Batches
-from ._errors import Error
 from ._frames import Frame
 from ._tables import Cache, Map
 
@@ -28,7 +24,7 @@ def open(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "", cr
     """
     heap = _core.Heap(name, pool, os.fspath(key_file), create, budget_bytes, timeout,
                       flush_interval, wait_for_owner, ask_for_handover, take_over, metrics_listen)
-    return _opened(name, heap)
+    return Heap(name, heap)
 
 
 def open_published(name: str, *, pool: str = "", key_file: str | os.PathLike[str] = "",
@@ -39,15 +35,9 @@ def open_published(name: str, *, pool: str = "", key_file: str | os.PathLike[str
     A write raises `UsageError`. With a read-only key, queries that keep a result, such as `sort`,
     need a tenant's key in `scratch_key_file`.
     """
-    return _opened(name, _core.open_published(name, pool, os.fspath(key_file),
-                                              os.fspath(scratch_key_file), budget_bytes, timeout,
-                                              metrics_listen))
-
-
-def _opened(name: str, heap: _core.Heap) -> "Heap":
-    if multiprocessing.parent_process() is not None:
-        multiprocessing.util.Finalize(None, _close_in_worker, (name, heap.closer()), exitpriority=0)
-    return Heap(name, heap)
+    return Heap(name, _core.open_published(name, pool, os.fspath(key_file),
+                                           os.fspath(scratch_key_file), budget_bytes, timeout,
+                                           metrics_listen))
 
 
 @dataclass(frozen=True)
@@ -63,15 +53,6 @@ class Root:
 def roots(heap: str, *, pool: str = "", key_file: str | os.PathLike[str] = "") -> list[Root]:
     """What a heap has saved, whoever has it open. This pauses that owner's saving briefly."""
     return [Root(*root) for root in _core.roots_of(heap, pool, os.fspath(key_file))]
-
-
-def _close_in_worker(name: str, close: Callable[[], None]) -> None:
-    """A forked worker ends in `os._exit`, which runs neither destructors nor exit handlers."""
-    try:
-        close()
-    except Error as error:
-        print(f"farheap: writes to heap {name!r} may be lost: {error}", file=sys.stderr, flush=True)
-        os._exit(os.EX_IOERR)
 
 
 def _type_name(given: type | str) -> str:
@@ -140,7 +121,7 @@ class Heap:
     def open_newer(self) -> "Heap | None":
         """Opens the current version beside this one, within one budget. `None` if this is it."""
         newer = self._heap.open_newer()
-        return None if newer is None else _opened(self.name, newer)
+        return None if newer is None else Heap(self.name, newer)
 
     @property
     def version(self) -> int:

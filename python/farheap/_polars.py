@@ -1,33 +1,36 @@
-"""A view as a source of Polars.
+"""A view as a source of Polars. The servers narrow the rows, and Polars then applies its filter."""
 
-Polars can describe a filter as pyarrow's, but that treats nulls and NaN differently. So the servers
-only narrow the rows by it, and Polars applies its own filter to those that come back.
-"""
-
+import threading
+import weakref
 from collections.abc import Iterator
-from dataclasses import dataclass
-from typing import Any
 
 import polars as pl
 import pyarrow as pa
-from polars.io.plugins import register_io_source
 
 from . import _core
-from ._pushdown import Scanner, narrowed
+from ._polars_filters import narrowed
+from ._pushdown import Scanner
+from ._versions import checked_version
 
 _MOST_GATHERED_BYTES = 4 << 20
 
 
-@dataclass
-class _EmptyDataset:
-    """Notes the filter that Polars gives it."""
+class _Query:
+    """One run of a query. A thread plans all of its scans before any begins."""
 
-    schema: pa.Schema
-    filter: Any = None
+    def __init__(self) -> None:
+        self.fixed = _core.FixedRows()
+        self.has_begun = False
 
-    def to_batches(self, filter: Any = None, **_hints: Any) -> list[pa.RecordBatch]:
-        self.filter = filter
-        return []
+
+_planned_by_thread: weakref.WeakValueDictionary[int, _Query] = weakref.WeakValueDictionary()
+
+
+def _query_being_planned() -> _Query:
+    query = _planned_by_thread.get(threading.get_ident())
+    if query is None or query.has_begun:
+        query = _planned_by_thread[threading.get_ident()] = _Query()
+    return query
 
 
 def _gathered(batches: pa.RecordBatchReader) -> Iterator[pa.Table]:
@@ -45,18 +48,25 @@ def _gathered(batches: pa.RecordBatchReader) -> Iterator[pa.Table]:
 
 
 def scan(rows: _core.Rows) -> pl.LazyFrame:
-    no_rows = rows.no_rows()
+    checked_version("polars")
+    schema = pl.DataFrame(rows.no_rows()).schema
+    # Polars calls this for each use of the result, each time that it plans a query.
+    return pl.LazyFrame(schema=schema).pipe_with_schema(
+        lambda *_: _source(rows, schema, _query_being_planned()))
+
+
+def _source(rows: _core.Rows, schema: pl.Schema, query: _Query) -> pl.LazyFrame:
+    from polars.io.plugins import register_io_source  # Versions that are refused lack it.
 
     def read(columns: list[str] | None, predicate: pl.Expr | None, limit: int | None,
              _batch_rows: int | None) -> Iterator[pl.DataFrame]:
-        wanted, needed = rows, columns
+        query.has_begun = True
+        wanted, needed = query.fixed.of(rows), columns
         if predicate is not None and columns is not None:
             needed = list(dict.fromkeys(columns + predicate.meta.root_names()))
         # A limit counts the rows before the filter.
         if predicate is not None and limit is None:
-            dataset = _EmptyDataset(no_rows.schema)
-            pl.scan_pyarrow_dataset(dataset).filter(predicate).collect(engine="in-memory")
-            wanted = narrowed(rows, dataset.filter)
+            wanted = narrowed(wanted, schema, predicate)
         for table in _gathered(Scanner(wanted, needed, None).to_reader()):
             frame = pl.DataFrame(table)
             if limit is not None:
@@ -68,4 +78,4 @@ def scan(rows: _core.Rows) -> pl.LazyFrame:
             if limit == 0:
                 return
 
-    return register_io_source(read, schema=pl.DataFrame(no_rows).schema)
+    return register_io_source(read, schema=schema)

@@ -1,4 +1,4 @@
-"""Runs the scans of DuckDB and Polars, which describe their filters as pyarrow's expressions.
+"""Runs scans whose filters are pyarrow's expressions, as DuckDB's are.
 
 Each side of a filter's top `and`s goes to the servers if it means the same there. pyarrow applies
 the others to the rows that come back.
@@ -6,15 +6,17 @@ the others to the rows that come back.
 
 import operator
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import reduce
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from . import _core
 from ._errors import InvalidArgument
+from ._versions import checked_version
 
 _FUNCTIONS: dict[str, Callable[..., Any]] = {
     "and_kleene": operator.and_,
@@ -49,31 +51,22 @@ class _Node:
     begin: int = 0
     end: int = 0
 
-    def conjuncts(self) -> Iterator["_Node"]:
-        if self.kind == "call" and self.value == "and_kleene":
-            for operand in self.operands:
-                yield from operand.conjuncts()
-        else:
-            yield self
+    def walk(self, into: Callable[["_Node"], bool] = lambda _: True) -> Iterator["_Node"]:
+        waiting = [self]
+        while waiting:
+            yield (node := waiting.pop())
+            if into(node):
+                waiting += reversed(node.operands)
 
-    def columns(self) -> Iterator[str]:
-        if self.kind == "field_ref":
-            yield self.value
-        for operand in self.operands:
-            yield from operand.columns()
+    def calls(self, function: str) -> bool:
+        return self.kind == "call" and self.value == function
 
-    def has_inexact_list(self, schema: pa.Schema, is_condition: bool = True) -> bool:
-        """Whether a list in it may reject a row that the engine which wrote it would keep.
+    def conjuncts(self) -> list["_Node"]:
+        return [node for node in self.walk(lambda node: node.calls("and_kleene"))
+                if not node.calls("and_kleene")]
 
-        The engines round their lists to microseconds, and pyarrow tells -0.0 from 0.0. It also
-        gives false for a null, which keeps no fewer rows unless that is used as a value.
-        """
-        if self.kind == "call" and self.value == "is_in":
-            types = [schema.field(name).type for name in self.columns()]
-            if not is_condition or pa.float64() in types or pa.timestamp("ns") in types:
-                return True
-        is_logic = is_condition and self.value in ("and_kleene", "or_kleene", "invert")
-        return any(operand.has_inexact_list(schema, is_logic) for operand in self.operands)
+    def columns(self) -> list[str]:
+        return [node.value for node in self.walk() if node.kind == "field_ref"]
 
     def translate(self) -> Any:
         if self.kind == "field_ref":
@@ -113,7 +106,7 @@ class _Filter:
                     calls.append(calls[-1].operands[-1])
             else:
                 raise _Unsupported
-        self.conjuncts = list(calls[0].operands[0].conjuncts())
+        self.conjuncts = calls[0].operands[0].conjuncts()
 
     def expression_of(self, node: _Node) -> Any:
         entries = pa.KeyValueMetadata(self._entries[node.begin:node.end])
@@ -127,15 +120,41 @@ class _Filter:
 _NOT_FOR_SERVERS = (_Unsupported, InvalidArgument, RecursionError)
 
 
-def narrowed(rows: _core.Rows, hint: Any) -> _core.Rows:
-    """For an engine that tests the rows again. They include all that it would keep."""
-    schema = rows.no_rows().schema
-    with suppress(*_NOT_FOR_SERVERS):
-        for conjunct in [] if hint is None else _Filter(hint).conjuncts:
-            with suppress(*_NOT_FOR_SERVERS):
-                if not conjunct.has_inexact_list(schema):
-                    rows = rows.filter(conjunct.translate())
-    return rows
+def _is_exact_list(call: _Node, schema: pa.Schema) -> bool:
+    """DuckDB's lists pass through Python's values, which have no nanoseconds and no infinite times.
+
+    And pyarrow tells -0.0 from 0.0.
+    """
+    values, (name,) = call.options["value_set"].values, call.columns()
+    kind = schema.field(name).type
+    if kind == pa.timestamp("us") == values.type:
+        ends = pc.min_max(values).as_py().values()
+        return all(end is not None and datetime.min.year < end.year < datetime.max.year
+                   for end in ends)
+    return not pa.types.is_floating(kind) and not pa.types.is_temporal(kind)
+
+
+def _is_doubtful_hint(conjunct: _Node, schema: pa.Schema) -> bool:
+    """Whether DuckDB tests the rows again, and may not have said all that it would keep."""
+    if conjunct.calls("is_null"):
+        # It is what is left of the hint "null, or before the last of the top rows". These versions
+        # pass on no `is null` of the user's.
+        return checked_version("duckdb") < (1, 6)
+    return any(node.calls("is_in") and not _is_exact_list(node, schema) for node in conjunct.walk())
+
+
+def _without_nulls_at_most_nan(rows: _core.Rows, schema: pa.Schema,
+                               columns: list[str]) -> _core.Rows:
+    """DuckDB passes `x <= 'nan'` on as `true`, without x's name or its test for null."""
+    nulls = [_core.col(name).is_null() for name in columns
+             if pa.types.is_floating(schema.field(name).type)]
+    if not nulls:
+        return rows
+    any_null, all_null = reduce(operator.or_, nulls), reduce(operator.and_, nulls)
+    if len(nulls) > 1 and rows.filter(any_null & ~all_null).size() > 0:
+        raise InvalidArgument("DuckDB did not say which column it compares with NaN; a frame holds "
+                              "no NaN, so write `x is not null`, or keep NaN out of a join's keys")
+    return rows.filter(~any_null)
 
 
 @dataclass
@@ -157,8 +176,7 @@ class Scanner:
     rows: _core.Rows
     columns: list[str] | None
     filter: Any
-    # DuckDB tests an `in` list again, and nothing else.
-    lists_are_hints: bool = False
+    is_for_duckdb: bool = False
 
     def to_reader(self) -> pa.RecordBatchReader:
         if self.columns is None and self.filter is None:
@@ -189,12 +207,18 @@ class Scanner:
             parsed = _Filter(self.filter)
         except _Unsupported:
             return rows, [self.filter], schema.names
-        left = []
+        left, compares_with_nan = [], False
         for conjunct in parsed.conjuncts:
+            if self.is_for_duckdb and _is_doubtful_hint(conjunct, schema):
+                continue
+            if self.is_for_duckdb and conjunct.kind == "literal" and conjunct.value.as_py():
+                compares_with_nan = True
+                continue
             try:
-                if not (self.lists_are_hints and conjunct.has_inexact_list(schema)):
-                    rows = rows.filter(conjunct.translate())
+                rows = rows.filter(conjunct.translate())
             except _NOT_FOR_SERVERS:
                 left.append(conjunct)
+        if compares_with_nan:
+            rows = _without_nulls_at_most_nan(rows, schema, self.columns or schema.names)
         return (rows, [parsed.expression_of(conjunct) for conjunct in left],
                 [name for conjunct in left for name in conjunct.columns()])

@@ -1,12 +1,12 @@
 """Maps and caches. Each call is thread-safe, and atomic for its key."""
 
 from collections.abc import ItemsView, Iterable, Iterator, Mapping, MutableMapping, ValuesView
-from itertools import chain, islice
+from itertools import chain
 from typing import Any, Generic, TypeVar
 
 from . import _core
-from ._batches import BATCH_ITEMS, Batches
-from ._constants import several
+from ._batches import Batches
+from ._columns import several
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -15,22 +15,20 @@ Native = TypeVar("Native", bound=_core.Map | _core.Cache)
 _MISSING: Any = object()
 
 
-def _slices(items: Iterable[Any]) -> Iterator[list[Any]]:
-    rest = iter(several(items))
-    while part := list(islice(rest, BATCH_ITEMS)):
-        yield part
-
-
 class _Table(Generic[K, V, Native]):
     def __init__(self, native: Native, name: str, batches: Batches) -> None:
         self._native: Native = native
         self._name = name
         self._batches = batches
 
-    @property
-    def _table(self) -> Native:
+    def _apply_waiting(self) -> None:
         if batch := self._batches.waiting.get(self._name):
             batch.apply()
+
+    @property
+    def _table(self) -> Native:
+        if self._batches.waiting:
+            self._apply_waiting()
         return self._native
 
     def __getitem__(self, key: K) -> V:
@@ -60,25 +58,23 @@ class _Table(Generic[K, V, Native]):
 
     def get_many(self, keys: Iterable[K], default: V | None = None) -> list[V | None]:
         """The values in the order of the keys, whose misses overlap."""
-        if isinstance(keys, list) and len(keys) <= BATCH_ITEMS:
-            return self._table.get_many(keys, default)
-        return [value for part in _slices(keys) for value in self._table.get_many(part, default)]
+        return self._table.get_many(iter(several(keys)), default)
 
     def update(self, entries: Any = (), /, **named: V) -> None:
         """Stores a mapping or pairs, in batches. If it raises, the earlier entries stay."""
         pairs = entries.items() if hasattr(entries, "items") else entries
-        self._batches.run(self._name, self._table.put_many, chain(pairs, named.items()))
+        self._batches.run(self._name, self._table, chain(pairs, named.items()), has_values=True)
 
     def delete_many(self, keys: Iterable[K]) -> int:
         """Returns how many were present."""
-        return self._batches.run(self._name, self._table.erase_many, several(keys))
+        return self._batches.run(self._name, self._table, several(keys), has_values=False)
 
 
 class Map(_Table[K, V, _core.Map], MutableMapping[K, V]):
-    """A far hash map. Loops are in no order, and may change it."""
+    """A far hash map. Loops are in no order, may change it, and see those changes."""
 
     def __iter__(self) -> Iterator[K]:
-        return (key for key, _ in _entries(self._table))
+        return (key for key, _ in self._entries())
 
     def items(self) -> ItemsView[K, V]:
         return _Items(self)
@@ -92,17 +88,31 @@ class Map(_Table[K, V, _core.Map], MutableMapping[K, V]):
             raise KeyError(key)
         return default if value is None else value
 
+    def popitem(self) -> tuple[K, V]:
+        while self:
+            for key in self:
+                if (value := self._table.take(key)) is not None:
+                    return key, value
+        raise KeyError("the map is empty")
+
     def setdefault(self, key: K, default: Any = None) -> Any:
         while (value := self._table.get(key)) is None:
             if self._table.insert(key, default):
                 return default
         return value
 
-
-def _entries(table: _core.Map) -> Iterator[tuple[Any, Any]]:
-    pages = _core.Pages(table)
-    while page := pages.next():
-        yield from page
+    def _entries(self) -> Iterator[tuple[K, V]]:
+        """Gives each entry as it is at that moment."""
+        loop = _core.Loop(self._native)
+        while True:
+            self._apply_waiting()
+            if not loop.turn_page():
+                return
+            for entry in iter(loop.next, None):
+                if entry[1] is not None:
+                    yield entry
+                elif (value := self._table.get(entry[0])) is not None:
+                    yield entry[0], value
 
 
 class _Items(ItemsView[K, V]):
@@ -111,7 +121,7 @@ class _Items(ItemsView[K, V]):
         self._whole = whole
 
     def __iter__(self) -> Iterator[tuple[K, V]]:
-        return _entries(self._whole._table)
+        return self._whole._entries()
 
 
 class _Values(ValuesView[V]):

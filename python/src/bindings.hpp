@@ -31,6 +31,10 @@ inline Milliseconds milliseconds_of(Seconds time) {
   return std::chrono::ceil<std::chrono::milliseconds>(std::clamp(Time(time), -kLongest, kLongest));
 }
 
+/// Needs the GIL.
+OpenHeap listed_for_exit(OpenHeap open);
+
+void bind_exits(py::module_& module);
 void bind_expressions(py::module_& module);
 void bind_frames(py::module_& module);
 void bind_tables(py::module_& module);

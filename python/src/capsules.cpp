@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "frame/arrow/export.hpp"
 #include "protocol/wire.hpp"
 #include "waiting.hpp"
 
@@ -61,7 +62,7 @@ std::string lost_meaning(const ArrowSchema& column, bool drops_time_zones) {
 struct PythonStream {
   OpenHeap heap;
   SharedArrow<ArrowArrayStream> rows;
-  bool has_failed = false;
+  bool may_be_running = false;
 
   static PythonStream& of(ArrowArrayStream* stream) {
     return *static_cast<PythonStream*>(stream->private_data);
@@ -74,7 +75,7 @@ struct PythonStream {
     const WithoutGil unlocked;
     ArrowArrayStream* inner = of(stream).rows->get();
     const int status = inner->get_next(inner, out);
-    of(stream).has_failed = status != 0;
+    of(stream).may_be_running = status != 0 || out->release != nullptr;
     return status;
   }
   static const char* get_last_error(ArrowArrayStream* stream) {
@@ -85,33 +86,41 @@ struct PythonStream {
     const WithoutGil unlocked;
     std::unique_ptr<PythonStream> state(&of(stream));
     stream->release = nullptr;
-    // After Ctrl-C, the query may still be waiting for a pool that does not answer.
-    if (state->has_failed) run_briefly([last = std::shared_ptr<PythonStream>(std::move(state))] {});
+    // The query may be waiting for a pool that does not answer. If not, the heap closes here.
+    if (state->may_be_running) {
+      run_briefly([last = PythonStream{state->heap, std::move(state->rows)}] {});
+    }
   }
 };
 
 }  // namespace
 
 py::object to_record_batch(Batch batch) {
-  frame::ArrowOwner<ArrowSchema> schema;
-  frame::ArrowOwner<ArrowArray> array;
-  short_call([&] { export_arrow(std::move(batch), schema.get(), array.get()); });
-  return py::module_::import("pyarrow")
-      .attr("RecordBatch")
-      .attr("_import_from_c_capsule")(py::capsule(schema.get(), "arrow_schema"),
-                                      py::capsule(array.get(), "arrow_array"));
+  frame::ArrowOwner<ArrowSchema> schema = frame::export_schema(batch.schema);
+  frame::ArrowOwner<ArrowArray> array =
+      short_call([&] { return frame::export_rows(batch.schema, std::move(batch.columns)); });
+  return call_python(
+      py::module_::import("pyarrow").attr("RecordBatch").attr("_import_from_c_capsule"),
+      py::make_tuple(py::capsule(schema.get(), "arrow_schema"),
+                     py::capsule(array.get(), "arrow_array")));
 }
 
-Batch from_record_batch(const py::handle& batch) {
-  const py::tuple capsules = batch.attr("__arrow_c_array__")();
+Batch from_capsules(const py::tuple& capsules) {
   return import_arrow(&contents_of<ArrowSchema>(capsules[0], "arrow_schema"),
                       &contents_of<ArrowArray>(capsules[1], "arrow_array"));
 }
 
-SharedArrow<ArrowArrayStream> take_stream(const py::handle& rows) {
-  const py::object capsule = rows.attr("__arrow_c_stream__")();
+frame::ArrowOwner<ArrowSchema> take_schema(const py::capsule& schema) {
+  return frame::ArrowOwner(std::exchange(contents_of<ArrowSchema>(schema, "arrow_schema"), {}));
+}
+
+frame::ArrowOwner<ArrowArray> take_array(const py::capsule& array) {
+  return frame::ArrowOwner(std::exchange(contents_of<ArrowArray>(array, "arrow_array"), {}));
+}
+
+SharedArrow<ArrowArrayStream> take_stream(const py::capsule& stream) {
   return std::make_shared<frame::ArrowOwner<ArrowArrayStream>>(
-      std::exchange(contents_of<ArrowArrayStream>(capsule, "arrow_array_stream"), {}));
+      std::exchange(contents_of<ArrowArrayStream>(stream, "arrow_array_stream"), {}));
 }
 
 void poll_signals() {

@@ -15,12 +15,16 @@ namespace farheap::python {
 template <class Structure>
 using SharedArrow = std::shared_ptr<frame::ArrowOwner<Structure>>;
 
-/// A `pyarrow.RecordBatch`, and the rows of anything with `__arrow_c_array__`.
+/// A `pyarrow.RecordBatch`. Text that is not UTF-8 throws, as it does in a stream.
 py::object to_record_batch(Batch batch);
-Batch from_record_batch(const py::handle& batch);
+/// The rows of what `__arrow_c_array__` has given.
+Batch from_capsules(const py::tuple& capsules);
 
-/// Takes the stream of anything with `__arrow_c_stream__`.
-SharedArrow<ArrowArrayStream> take_stream(const py::handle& rows);
+/// These empty the capsule.
+frame::ArrowOwner<ArrowSchema> take_schema(const py::capsule& schema);
+frame::ArrowOwner<ArrowArray> take_array(const py::capsule& array);
+SharedArrow<ArrowArrayStream> take_stream(const py::capsule& stream);
+
 /// The `poll` of a stream, which throws after Ctrl-C. It takes the GIL itself.
 void poll_signals();
 /// A stream whose reader waits without the GIL, and which keeps its heap open.

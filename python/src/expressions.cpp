@@ -6,13 +6,14 @@
 #include "bindings.hpp"
 #include "capsules.hpp"
 #include "farheap/expr.hpp"
+#include "waiting.hpp"
 
 namespace farheap::python {
 namespace {
 
 std::vector<Cell> cells_of(const py::handle& values) {
-  const Batch batch =
-      from_record_batch(py::module_::import("farheap._constants").attr("as_batch")(values));
+  const Batch batch = from_capsules(call_python(
+      py::module_::import("farheap._columns").attr("constants"), py::make_tuple(values)));
   std::vector<Cell> cells;
   cells.reserve(batch.size());
   for (std::size_t row = 0; row < batch.size(); ++row) cells.push_back(batch.row(row).front());

@@ -10,6 +10,11 @@
 #include "bindings.hpp"
 #include "capsules.hpp"
 #include "farheap/dataframe.hpp"
+#include "frame/arrow/append_stream.hpp"
+#include "frame/query/fixed_rows.hpp"
+#include "frame/query/operators.hpp"
+#include "load.hpp"
+#include "runtime/interface/space.hpp"
 #include "waiting.hpp"
 
 namespace farheap::python {
@@ -94,10 +99,11 @@ Frame open_frame(const OpenHeap& open, const std::optional<std::string>& name) {
   });
 }
 
-auto appending(const Frame& open, const py::object& rows, bool drops_time_zones) {
-  return [open, drops_time_zones, stream = take_stream(rows)](const std::stop_token& stop) {
-    refuse_lost_meanings(*stream->get(), drops_time_zones);
-    append_arrow(*open.frame, stream->get(), {.stop = {.token = stop}});
+Load::Append appending(const Frame& open, bool drops_time_zones, bool is_nan_null) {
+  return [=](ArrowArrayStream& stream, const std::stop_token& stop) {
+    refuse_lost_meanings(stream, drops_time_zones);
+    frame::append_stream(*open.frame, &stream, {.stop = {.token = stop}},
+                         is_nan_null ? frame::Nans::kAsNull : frame::Nans::kRefused);
   };
 }
 
@@ -156,20 +162,38 @@ void bind_frames(py::module_& module) {
              rows.run([open](const FrameView& view) { open.frame->append(view); });
            })
       .def("append_stream",
-           [](const Frame& open, const py::object& rows, bool drops_time_zones) {
-             long_call(appending(open, rows, drops_time_zones));
+           [](const Frame& open, const py::capsule& rows, bool drops_time_zones, bool is_nan_null) {
+             long_call([append = appending(open, drops_time_zones, is_nan_null),
+                        stream = take_stream(rows)](const std::stop_token& stop) {
+               append(*stream->get(), stop);
+             });
            })
-      .def(
-          "append_stream_on_this_thread",
-          [](const Frame& open, const py::object& rows, bool drops_time_zones) {
-            short_call(std::bind_front(appending(open, rows, drops_time_zones), std::stop_token()));
-          })
+      .def("load",
+           [](const Frame& open, const py::capsule& schema, bool drops_time_zones,
+              bool is_nan_null) {
+             return Load(schema, appending(open, drops_time_zones, is_nan_null));
+           })
       .def("drop_rows_before",
            [](const Frame& open, std::uint64_t row) {
-             long_call([=](const auto& /*stop*/) { open.frame->drop_rows_before(row); });
+             long_call([=](const std::stop_token& stop) {
+               frame::drop_rows_before(open.frame->space(), row, {.stop = {.token = stop}});
+             });
+           })
+      .def("identity",
+           [](const Frame& open) {
+             return reinterpret_cast<std::uintptr_t>(&unwrap(open.frame->space()));
            })
       .def("first_row",
            [](const Frame& open) { return short_call([&] { return open.frame->first_row(); }); });
+  py::class_<Load>(module, "Load")
+      .def("add", &Load::add)
+      .def("commit", &Load::commit)
+      .def("stop", &Load::stop);
+  py::class_<frame::FixedRows>(module, "FixedRows")
+      .def(py::init())
+      .def("of", [](frame::FixedRows& fixed, const Rows& rows) {
+        return rows.with(short_call([&] { return fixed.of(rows.view); }));
+      });
   module.def("metadata_of", &metadata_of);
 }
 

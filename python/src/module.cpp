@@ -9,6 +9,7 @@
 #include "farheap/errors.hpp"
 #include "inspect/inspector.hpp"
 #include "waiting.hpp"
+#include "written_keys.hpp"
 
 namespace farheap::python {
 namespace {
@@ -69,9 +70,9 @@ OpenHeap open_heap(std::string name, std::string pool, std::string key_file, boo
                       .metrics_listen = std::move(metrics_listen)};
   if (wait_for_owner) options.wait_for_owner = milliseconds_of(*wait_for_owner);
   if (budget_bytes != 0) options.runtime = Runtime({.budget_bytes = budget_bytes});
-  return long_call([name = std::move(name), options](const auto& /*stop*/) {
+  return listed_for_exit(long_call([name = std::move(name), options](const auto& /*stop*/) {
     return share(Heap::open(name, options));
-  });
+  }));
 }
 
 OpenHeap open_published(std::string name, std::string pool, std::string key_file,
@@ -83,22 +84,32 @@ OpenHeap open_published(std::string name, std::string pool, std::string key_file
                       .metrics_listen = std::move(metrics_listen),
                       .scratch_key_file = std::move(scratch_key_file)};
   if (budget_bytes != 0) options.runtime = Runtime({.budget_bytes = budget_bytes});
-  return long_call([name = std::move(name), options](const auto& /*stop*/) {
+  return listed_for_exit(long_call([name = std::move(name), options](const auto& /*stop*/) {
     return share(Heap::open_published(name, options));
-  });
+  }));
 }
 
 std::optional<OpenHeap> open_newer(const OpenHeap& open) {
-  return long_call([open](const auto& /*stop*/) {
+  const std::optional<OpenHeap> found = long_call([open](const auto& /*stop*/) {
     std::optional<Heap> newer = open.heap->open_newer();
     return newer ? std::optional(share(std::move(*newer))) : std::nullopt;
   });
+  return found ? std::optional(listed_for_exit(*found)) : std::nullopt;
 }
 
-std::uint64_t publish(const OpenHeap& open, std::string name, std::uint32_t read_width) {
-  return long_call([open, name = std::move(name), read_width](const auto& /*stop*/) {
-    return open.heap->publish(name, {.read_width = read_width});
-  });
+// These three cannot be stopped. Ctrl-C waits for them, so that none takes effect after it raised.
+
+std::uint64_t publish(const OpenHeap& open, const std::string& name, std::uint32_t read_width) {
+  return short_call([&] { return open.heap->publish(name, {.read_width = read_width}); });
+}
+
+void destroy(const OpenHeap& open) {
+  short_call([&] { open.heap->destroy(); });
+}
+
+void remove_root(const OpenHeap& open, const std::string& name) {
+  noted_write([root = RootName{open.heap.get(), name}] { WrittenKeys::note_all(root); },
+              [&] { short_call([&] { open.heap->remove_root(name); }); });
 }
 
 std::uint64_t version_of(const OpenHeap& open) {
@@ -106,18 +117,10 @@ std::uint64_t version_of(const OpenHeap& open) {
 }
 
 /// A method of `Heap` as a long call.
-template <class... Arguments>
 auto waiting(auto method) {
-  return [method](const OpenHeap& open, Arguments... arguments) {
-    return long_call([=](const auto& /*stop*/) { return (*open.heap.*method)(arguments...); });
+  return [method](const OpenHeap& open) {
+    return long_call([=](const auto& /*stop*/) { return (*open.heap.*method)(); });
   };
-}
-
-/// Closes the heap if it is still open, and does not keep it open.
-py::cpp_function closer_of(const OpenHeap& open) {
-  return py::cpp_function([weak = std::weak_ptr(open.heap)] {
-    if (const auto heap = weak.lock()) waiting (&Heap::close)(OpenHeap{heap});
-  });
 }
 
 py::dict stats_of(const OpenHeap& open) {
@@ -153,6 +156,18 @@ py::list roots_of(std::string name, std::string pool, std::string key_file) {
   return rows;
 }
 
+/// The oldest protocols would make an instance of pybind11's base class, which aborts.
+void refuse_pickling(const py::module_& module) {
+  for (const auto& [name, type] : py::dict(module.attr("__dict__"))) {
+    if (!py::isinstance<py::type>(type)) continue;
+    type.attr("__reduce__") = py::cpp_function(
+        [](const py::handle& self) {
+          throw py::type_error(std::string("cannot pickle ") + Py_TYPE(self.ptr())->tp_name);
+        },
+        py::is_method(type));
+  }
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_core, module) {
@@ -162,20 +177,21 @@ PYBIND11_MODULE(_core, module) {
       .def(py::init(&open_heap))
       .def("flush", waiting(&Heap::flush))
       .def("close", waiting(&Heap::close))
-      .def("closer", &closer_of)
-      .def("destroy", waiting(&Heap::destroy))
+      .def("destroy", &destroy)
       .def("publish", &publish)
       .def("open_newer", &open_newer)
       .def("version", &version_of)
       .def("root_names", waiting(&Heap::root_names))
-      .def("remove_root", waiting<std::string>(&Heap::remove_root))
+      .def("remove_root", &remove_root)
       .def("stats", &stats_of)
       .def("miss_ratio_at", &miss_ratio_at);
   module.def("open_published", &open_published);
   module.def("roots_of", &roots_of);
+  bind_exits(module);
   bind_expressions(module);
   bind_frames(module);
   bind_tables(module);
+  refuse_pickling(module);
 }
 
 }  // namespace farheap::python

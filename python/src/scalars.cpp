@@ -34,7 +34,10 @@ T number_of(py::handle value) {
   } else if constexpr (std::is_floating_point_v<T>) {
     const double real = PyFloat_AsDouble(value.ptr());
     if (PyErr_Occurred() != nullptr) throw py::error_already_set();
-    if (!std::isnan(real) && !PyFloat_Check(value.ptr()) && !value.equal(py::float_(real))) {
+    if (std::isnan(real) || PyFloat_Check(value.ptr())) return real;
+    // numpy would compare its integers as floats.
+    const bool is_whole = PyIndex_Check(value.ptr()) != 0;
+    if (!py::float_(real).equal(is_whole ? checked(PyNumber_Index(value.ptr())) : value)) {
       throw InvalidArgument("the number would lose digits as a float; convert it yourself");
     }
     return real;
@@ -70,7 +73,11 @@ std::string encode_text(py::handle value) {
 }
 
 std::string encode_bytes(py::handle value) {
-  if (!PyObject_CheckBuffer(value.ptr())) refuse_type(value, "bytes");
+  // Numbers and arrays of numpy have buffers too.
+  if (!PyBytes_Check(value.ptr()) && !PyByteArray_Check(value.ptr()) &&
+      !PyMemoryView_Check(value.ptr())) {
+    refuse_type(value, "bytes, bytearray or memoryview");
+  }
   return checked(PyBytes_FromObject(value.ptr())).cast<std::string>();
 }
 

@@ -14,6 +14,7 @@
 #include "farheap/hash_map.hpp"
 #include "scalars.hpp"
 #include "waiting.hpp"
+#include "written_keys.hpp"
 
 namespace farheap::python {
 namespace {
@@ -22,30 +23,108 @@ using RawMap = HashMap<std::string, std::string>;
 using RawCache = Cache<std::string, std::string>;
 using Entries = std::vector<RawMap::value_type>;
 
-/// The values that a batch found, in one buffer.
+/// The next keys or entries of an iterator. Each is encoded as it comes, since the iterator may
+/// change it afterwards.
+class Items {
+ public:
+  /// With no `value`, the items are keys.
+  Items(RootName root, const Scalar* key, const Scalar* value)
+      : root_(std::move(root)), key_(key), value_(value) {}
+
+  /// False once the iterator has ended. It may take these items meanwhile.
+  bool fill(const py::iterator& given) {
+    while (size() < kMostItems && bytes_ < kMostBytes) {
+      const py::object item = next_of(given);
+      if (!item) return false;
+      value_ != nullptr ? add_entry(item) : add_key(item);
+    }
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    return true;
+  }
+  /// The same for items that are to be written. A loop that meets one then has them applied.
+  bool fill_for_write(const py::iterator& given) {
+    is_write_ = true;
+    return fill(given);
+  }
+  std::size_t size() const { return keys_.size() + entries_.size(); }
+  std::vector<std::string> take_keys() {
+    bytes_ = 0;
+    return std::exchange(keys_, {});
+  }
+  Entries take_entries() {
+    bytes_ = 0;
+    return std::exchange(entries_, {});
+  }
+
+ private:
+  /// Ctrl-C is noticed between batches.
+  static constexpr std::size_t kMostItems = 4096;
+  static constexpr std::size_t kMostBytes = std::size_t{1} << 20;
+
+  void add_key(const py::object& item) { count(keys_.emplace_back(key_->encode(item)), 0); }
+  void add_entry(const py::object& item) {
+    const py::tuple pair(item);
+    if (pair.size() != 2) throw py::type_error("expected a mapping, or pairs of a key and a value");
+    const auto& [key, value] =
+        entries_.emplace_back(key_->encode(pair[0]), value_->encode(pair[1]));
+    count(key, value.size());
+  }
+  void count(std::string_view key, std::size_t value_bytes) {
+    bytes_ += key.size() + value_bytes;
+    if (is_write_) WrittenKeys::note(root_, key);
+  }
+
+  RootName root_;
+  const Scalar* key_;
+  const Scalar* value_;
+  bool is_write_ = false;
+  std::vector<std::string> keys_;
+  Entries entries_;
+  std::size_t bytes_ = 0;
+};
+
+/// The values that a batch found. Each piece is freed once it has been decoded.
 class Found {
  public:
-  explicit Found(std::size_t keys) : places_(keys, {kAbsent, 0}) {}
+  explicit Found(std::size_t keys) : places_(keys) {}
 
   void set(std::size_t index, std::string_view value) {
-    places_[index] = {bytes_.size(), value.size()};
-    bytes_ += value;
-  }
-  py::list to_list(const Scalar& type, const py::object& absent) const {
-    py::list values(places_.size());
-    for (std::size_t i = 0; i < places_.size(); ++i) {
-      const auto [begin, size] = places_[i];
-      py::object value = begin == kAbsent ? absent : type.decode({bytes_.data() + begin, size});
-      PyList_SET_ITEM(values.ptr(), static_cast<Py_ssize_t>(i), value.release().ptr());
+    if (pieces_.empty() || pieces_.back().bytes.size() + value.size() > kPieceBytes) {
+      pieces_.emplace_back();
     }
-    return values;
+    Piece& piece = pieces_.back();
+    places_[index] = {pieces_.size() - 1, piece.bytes.size(), value.size()};
+    piece.bytes += value;
+    ++piece.values;
+  }
+  void move_to(py::list& values, const Scalar& type, const py::object& absent) {
+    for (const auto& [number, begin, size] : places_) {
+      if (number == kAbsent) {
+        values.append(absent);
+        continue;
+      }
+      Piece& piece = pieces_[number];
+      values.append(type.decode({piece.bytes.data() + begin, size}));
+      if (--piece.values == 0) std::string().swap(piece.bytes);
+    }
   }
 
  private:
   static constexpr std::size_t kAbsent = SIZE_MAX;
+  static constexpr std::size_t kPieceBytes = std::size_t{1} << 20;
 
-  std::vector<std::pair<std::size_t, std::size_t>> places_;
-  std::string bytes_;
+  struct Piece {
+    std::string bytes;
+    std::size_t values = 0;
+  };
+  struct Place {
+    std::size_t piece = kAbsent;
+    std::size_t begin = 0;
+    std::size_t size = 0;
+  };
+
+  std::vector<Place> places_;
+  std::vector<Piece> pieces_;
 };
 
 void find_all(const RawMap& map, std::span<const std::string> keys, Found& found) {
@@ -97,6 +176,7 @@ std::size_t erase_all(RawCache& cache, std::span<const std::string> keys) {
 template <class Raw>
 struct Table {
   OpenHeap heap;
+  RootName root;
   const Scalar* key;
   const Scalar* value;
   std::shared_ptr<Raw> raw;
@@ -109,7 +189,7 @@ struct Table {
     const Scalar& value = Scalar::named(value_type);
     if (!key.can_be_key) throw InvalidArgument("a float cannot be a key; use an int or a str");
     const std::string tag = fmt::format("{}<{},{}>", kind, key.tag(), value.tag());
-    return {heap, &key, &value, long_call([=](const auto& /*stop*/) {
+    return {heap, {heap.heap.get(), name}, &key, &value, long_call([=](const auto& /*stop*/) {
               return std::make_shared<Raw>(heap.heap->root_space(name, tag), arguments...);
             })};
   }
@@ -122,11 +202,41 @@ struct Table {
   py::object decoded(const std::optional<std::string>& bytes) const {
     return bytes ? value->decode(*bytes) : py::none();
   }
-  std::vector<std::string> encoded(const py::list& keys) const {
-    std::vector<std::string> bytes;
-    bytes.reserve(keys.size());
-    for (const py::handle given : keys) bytes.push_back(key->encode(given));
-    return bytes;
+  /// `at`, for a call that may change the entry.
+  auto change_at(const py::handle& given, auto call) const {
+    const std::string bytes = key->encode(given);
+    return noted_write([&] { WrittenKeys::note(root, bytes); },
+                       [&] { return short_call([&] { return call(*raw, bytes); }); });
+  }
+
+  py::list get_many(const py::iterator& given, const py::object& absent) const {
+    py::list values;
+    Items items(root, key, nullptr);
+    for (bool has_more = true; has_more;) {
+      has_more = items.fill(given);
+      const std::vector<std::string> keys = items.take_keys();
+      Found found(keys.size());
+      short_call([&] { find_all(*raw, keys, found); });
+      found.move_to(values, *value, absent);
+    }
+    return values;
+  }
+  /// Stores the entries, or erases the keys and returns how many were present.
+  std::size_t apply(Items& items) const {
+    const Entries entries = items.take_entries();
+    const std::vector<std::string> keys = items.take_keys();
+    const absl::Cleanup note = [&] {
+      for (const auto& entry : entries) WrittenKeys::note(root, entry.first);
+      for (const std::string& erased : keys) WrittenKeys::note(root, erased);
+    };
+    const WithoutGil unlocked;
+    if (entries.empty()) return erase_all(*raw, keys);
+    put_all(*raw, entries);
+    return 0;
+  }
+  /// It acts at one instant, so Ctrl-C has no wait to end.
+  void clear() const {
+    noted_write([&] { WrittenKeys::note_all(root); }, [&] { short_call([&] { raw->clear(); }); });
   }
 };
 
@@ -156,45 +266,34 @@ py::class_<Table<Raw>> bind_table(py::module_& module, const char* name) {
       .def("put",
            [](Self table, py::handle key, py::handle value) {
              const std::string stored = table.value->encode(value);
-             table.at(key, [&](Raw& raw, Key bytes) { raw.put(bytes, stored); });
+             table.change_at(key, [&](Raw& raw, Key bytes) { raw.put(bytes, stored); });
            })
       .def("erase",
            [](Self table, py::handle key) {
-             return table.at(key, [](Raw& raw, Key bytes) { return raw.erase(bytes); });
+             return table.change_at(key, [](Raw& raw, Key bytes) { return raw.erase(bytes); });
            })
-      .def("get_many",
-           [](Self table, const py::list& keys, const py::object& absent) {
-             const std::vector<std::string> bytes = table.encoded(keys);
-             Found found(bytes.size());
-             short_call([&] { find_all(*table.raw, bytes, found); });
-             return found.to_list(*table.value, absent);
+      .def("get_many", &Table<Raw>::get_many)
+      .def("items",
+           [](Self table, bool has_values) {
+             return Items(table.root, table.key, has_values ? table.value : nullptr);
            })
-      .def("put_many",
-           [](Self table, const std::vector<std::pair<py::object, py::object>>& given) {
-             Entries entries;
-             entries.reserve(given.size());
-             for (const auto& [key, value] : given) {
-               entries.emplace_back(table.key->encode(key), table.value->encode(value));
-             }
-             short_call([&] { put_all(*table.raw, entries); });
-           })
-      .def("erase_many",
-           [](Self table, const py::list& keys) {
-             const std::vector<std::string> bytes = table.encoded(keys);
-             return short_call([&] { return erase_all(*table.raw, bytes); });
-           })
+      .def("apply", &Table<Raw>::apply)
       .def("size", of_whole([](Raw& raw) { return raw.size(); }))
       .def("empty", of_whole([](Raw& raw) { return raw.empty(); }))
-      .def("clear", of_whole([](Raw& raw) { raw.clear(); }));
+      .def("clear", &Table<Raw>::clear);
 }
 
-/// A loop over a map, a page at a time.
-class Pages {
+/// A loop over a map. It reads a page at a time, since each release of the GIL may cost a turn.
+class Loop {
  public:
-  explicit Pages(MapTable table) : table_(std::move(table)) {}
+  explicit Loop(MapTable table) : table_(std::move(table)), written_(table_.root) {}
 
-  py::list next() {
-    const Entries entries = long_call([table = table_, scan = scan_](const auto& /*stop*/) {
+  /// False at the end.
+  bool turn_page() {
+    written_.clear();
+    page_.clear();
+    given_ = 0;
+    page_ = long_call([table = table_, scan = scan_](const auto& /*stop*/) {
       if (!*scan) scan->emplace(table.raw->space().scan());
       Entries page;
       for (std::size_t bytes = 0; bytes < kPageBytes && (*scan)->next();) {
@@ -203,18 +302,25 @@ class Pages {
       }
       return page;
     });
-    py::list page;
-    for (const auto& [key, value] : entries) {
-      page.append(py::make_tuple(table_.key->decode(key), table_.value->decode(value)));
-    }
-    return page;
+    return !page_.empty();
+  }
+
+  /// The page's next key and value, or `None`. The value is `None` if it must be read again.
+  py::object next() {
+    if (given_ == page_.size()) return py::none();
+    const auto& [key, value] = page_[given_++];
+    return py::make_tuple(table_.key->decode(key),
+                          written_.may_have(key) ? py::none() : table_.value->decode(value));
   }
 
  private:
   static constexpr std::size_t kPageBytes = std::size_t{256} << 10;
 
   MapTable table_;
+  WrittenKeys written_;
   std::shared_ptr<std::optional<ObjectScan>> scan_ = std::make_shared<std::optional<ObjectScan>>();
+  Entries page_;
+  std::size_t given_ = 0;
 };
 
 TimeToLive lifetime_of(std::optional<Seconds> seconds) {
@@ -224,20 +330,24 @@ TimeToLive lifetime_of(std::optional<Seconds> seconds) {
 }  // namespace
 
 void bind_tables(py::module_& module) {
-  py::class_<Pages>(module, "Pages").def(py::init<MapTable>()).def("next", &Pages::next);
+  py::class_<Items>(module, "Items").def("fill", &Items::fill_for_write).def("size", &Items::size);
+  py::class_<Loop>(module, "Loop")
+      .def(py::init<MapTable>())
+      .def("turn_page", &Loop::turn_page)
+      .def("next", &Loop::next);
   bind_table<RawMap>(module, "Map")
       .def(py::init(
           [](const OpenHeap& heap, const std::string& name, std::string_view key,
              std::string_view value) { return MapTable::open(heap, "HashMap", name, key, value); }))
       .def("take",
            [](const MapTable& table, py::handle key) {
-             return table.decoded(table.at(key, [](RawMap& map, const std::string& bytes) {
+             return table.decoded(table.change_at(key, [](RawMap& map, const std::string& bytes) {
                return std::optional<std::string>(map.take(bytes));
              }));
            })
       .def("insert", [](const MapTable& table, py::handle key, py::handle value) {
         const std::string stored = table.value->encode(value);
-        return table.at(
+        return table.change_at(
             key, [&](RawMap& map, std::string_view bytes) { return map.insert(bytes, stored); });
       });
   bind_table<RawCache>(module, "Cache")

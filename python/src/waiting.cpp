@@ -9,8 +9,26 @@
 namespace farheap::python {
 namespace {
 
-constexpr std::chrono::milliseconds kBetweenSignalChecks{50};
-constexpr std::chrono::milliseconds kTimeToStop{500};
+/// For a call of Python's C interface, which throws nothing else.
+auto never_unwound(auto call) {
+  try {
+    return call();
+  } catch (...) {
+    for (;;) pause();
+  }
+}
+
+pybind11::object result_of(auto call) {
+  auto result = pybind11::reinterpret_steal<pybind11::object>(never_unwound(call));
+  if (!result && PyErr_Occurred() != nullptr) throw pybind11::error_already_set();
+  return result;
+}
+
+// PyGILState_Check says yes for good once there has been a subinterpreter.
+bool has_gil() {
+  const PyThreadState* running = pybind11::detail::get_thread_state_unchecked();
+  return running != nullptr && running == PyGILState_GetThisThreadState();
+}
 
 /// Runs a call on a thread, and destroys it there. If this goes first, the call carries on.
 class Worker {
@@ -42,18 +60,20 @@ class Worker {
 
 }  // namespace
 
+pybind11::object call_python(const pybind11::object& callable, const pybind11::tuple& arguments) {
+  return result_of([&] { return PyObject_CallObject(callable.ptr(), arguments.ptr()); });
+}
+
+pybind11::object next_of(const pybind11::handle& iterator) {
+  return result_of([&] { return PyIter_Next(iterator.ptr()); });
+}
+
 WithoutGil::WithoutGil() {
-  if (Py_IsInitialized() != 0 && PyGILState_Check() != 0) state_ = PyEval_SaveThread();
+  if (Py_IsInitialized() != 0 && has_gil()) state_ = PyEval_SaveThread();
 }
 
 WithoutGil::~WithoutGil() {
-  if (state_ == nullptr) return;
-  try {
-    PyEval_RestoreThread(state_);
-  } catch (...) {
-    // Before 3.14, an interpreter that is exiting unwinds a daemon thread here, which would abort.
-    for (;;) pause();
-  }
+  if (state_ != nullptr) never_unwound([this] { PyEval_RestoreThread(state_); });
 }
 
 bool takes_signals() { return gettid() == getpid() && Py_IsInitialized() != 0; }

@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,6 +12,17 @@
 #include <utility>
 
 namespace farheap::python {
+
+inline constexpr std::chrono::milliseconds kBetweenSignalChecks{50};
+inline constexpr std::chrono::milliseconds kTimeToStop{500};
+
+// Before 3.14, an interpreter that is exiting unwinds a daemon thread when it next takes the GIL.
+// Destructors would then run without that. So the thread sleeps for ever instead, as it does since.
+
+/// For whatever may run Python code.
+pybind11::object call_python(const pybind11::object& callable, const pybind11::tuple& arguments);
+/// Null at the end.
+pybind11::object next_of(const pybind11::handle& iterator);
 
 /// Releases the GIL for its life, if this thread has it.
 class WithoutGil {

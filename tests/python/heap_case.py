@@ -24,11 +24,11 @@ class HeapCase(unittest.TestCase):
         self.heap.close()
         self.heap = farheap.open(self.name, budget_bytes=budget_bytes, wait_for_owner=60)
 
-    def run_script(self, script: str) -> subprocess.CompletedProcess[str]:
+    def run_script(self, script: str, first: str = "") -> subprocess.CompletedProcess[str]:
         """Runs it in a new interpreter, to which `name` is the heap's, and then reopens that."""
         self.heap.close()
         with tempfile.NamedTemporaryFile("w", suffix=".py") as file:
-            file.write(f"import farheap\nname = {self.name!r}\n{textwrap.dedent(script)}")
+            file.write(f"{first}\nimport farheap\nname = {self.name!r}\n{textwrap.dedent(script)}")
             file.flush()
             result = subprocess.run([sys.executable, "-W", "ignore", file.name], text=True,
                                     capture_output=True, timeout=300)

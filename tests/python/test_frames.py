@@ -1,9 +1,13 @@
 """Rows in and out, and queries."""
 
 import datetime
+import operator
 import sqlite3
+import unittest
 from collections.abc import Iterator
 from decimal import ROUND_DOWN, Decimal, localcontext
+from functools import reduce
+from unittest import mock
 
 import duckdb
 import pandas as pd
@@ -15,6 +19,7 @@ from random_frames import random_table
 
 import farheap
 from farheap import col
+from farheap._pushdown import Scanner
 
 
 class RoundTripTest(HeapCase):
@@ -105,6 +110,23 @@ class RoundTripTest(HeapCase):
         frame.append(pa.record_batch({"n": row}) for row in cursor)
         self.assertEqual(frame.count(), 5)
 
+    def test_an_iterator_cannot_change_its_own_frame(self) -> None:
+        self.check_script("""
+            import faulthandler, pyarrow as pa
+            faulthandler.dump_traceback_later(60, exit=True)
+            heap = farheap.open(name)
+            frame, again = heap.frame("rows"), heap.frame("rows")
+            def batches(change):
+                yield pa.record_batch({"n": [1]})
+                heap.frame("other").append({"n": [1]})
+                change()
+            for change in (lambda: again.drop_rows_before(0), lambda: again.append({"n": [1]})):
+                try:
+                    frame.append(batches(change))
+                except farheap.UsageError:
+                    print(frame.count())
+        """, "0\n0\n")
+
     def test_a_failed_append_adds_nothing(self) -> None:
         def batches() -> Iterator[pa.RecordBatch]:
             yield pa.record_batch({"n": pa.array(range(500_000))})
@@ -159,6 +181,27 @@ class QueryTest(HeapCase):
             from "table" left join zones using (zone) where fare > 2.5 and pickup >= '2024-01-02'
             group by all order by due desc, day, name limit 9
         """).to_arrow_table().to_pylist())
+
+    def test_a_query_of_polars_sees_one_state_of_a_frame(self) -> None:
+        frame = self.heap.frame("rows")
+        frame.append({"n": [1]})
+
+        def append_after(rows: pl.DataFrame) -> pl.DataFrame:
+            frame.append({"n": [1]})
+            return rows
+
+        first = frame.lazy().map_batches(append_after)
+        second = self.heap.frame("rows").filter(col("n") > 0).lazy()
+        both = pl.concat([first, second], parallel=False)
+        self.assertEqual([both.collect(engine="in-memory").height for _ in range(3)], [2, 4, 6])
+
+    def test_engines_that_would_ignore_filters_are_refused(self) -> None:
+        old = self.heap.temporary_frame()
+        old.append({"n": [1]})
+        with mock.patch.object(duckdb, "__version__", "1.1.3"):
+            self.assertRaisesRegex(duckdb.Error, "1.1.3", duckdb.sql("from old").fetchall)
+        with mock.patch.object(pl, "__version__", "1.17.1"):
+            self.assertRaisesRegex(farheap.UsageError, "1.17.1", old.lazy)
 
     def test_constants_keep_their_nanoseconds(self) -> None:
         frame = self.heap.temporary_frame()
@@ -235,7 +278,10 @@ class PushdownTest(HeapCase):
         near = pl.DataFrame(self.table).lazy()
         for test in (pl.col("zone") == 7, pl.col("zone").is_in([1, 5, 9, 11]),
                      pl.col("zone").is_null(), pl.col("id").is_between(5, 900) & pl.col("paid"),
-                     pl.col("pickup") < datetime.datetime(2024, 1, 1, 1)):
+                     pl.col("pickup") < datetime.datetime(2024, 1, 1, 1),
+                     pl.col("id").is_in(list(range(300))), pl.col("fare") > Decimal("99.501"),
+                     pl.col("exact") < datetime.datetime(1970, 1, 1, 0, 0, 0, 1000),
+                     pl.col("id") < 99.5, pl.col("x").is_in([0.0, 1.5])):
             self.assertTrue(self.trips.lazy().filter(test).collect().equals(
                 near.filter(test).collect()), test)
             self.assertLess(self.received(), self.whole / 10, test)
@@ -247,9 +293,35 @@ class PushdownTest(HeapCase):
             self.assertTrue(self.trips.lazy().filter(test).select("id").collect().equals(
                 near.filter(test).select("id").collect()), test)
 
+    def test_a_filter_may_have_thousands_of_parts(self) -> None:
+        test = reduce(operator.and_, (pc.field("id") != i for i in range(1500)))
+        few = self.trips.filter(col("id") < 1502)
+        self.assertEqual(few.to_batches(["id"], test).read_all()["id"].to_pylist(), [1500, 1501])
+
     def test_what_the_servers_cannot_run_is_filtered_here(self) -> None:
         zone = pc.field("zone")
         for test in ((zone == 7) & pc.match_substring_regex(pc.field("note"), "a.c"),
                      ~zone.isin([1, 2]), zone.isin([1, None]), zone == pa.scalar(None, pa.int64())):
             self.assertEqual(self.trips.to_batches(["id"], test).read_all(),
                              self.table.filter(test).select(["id"]), test)
+
+
+class KnownBugTest(HeapCase):
+    @unittest.expectedFailure
+    def test_a_query_of_duckdb_sees_one_state_of_a_frame(self) -> None:
+        frame = self.heap.frame("rows")
+        frame.append({"n": [1]})
+        start_scan = Scanner.to_reader
+
+        def append_between_scans(scanner: Scanner) -> pa.RecordBatchReader:
+            reader = start_scan(scanner)
+            frame.append({"n": [1]})
+            return reader
+
+        database = duckdb.connect(config={"threads": 1})
+        database.register("whole", frame)
+        database.register("part", frame.filter(col("n") > 0))
+        with mock.patch.object(Scanner, "to_reader", append_between_scans):
+            counts = database.sql("select count(*) from whole union all "
+                                  "select count(*) from part").fetchall()
+        self.assertEqual(counts, [(1,), (1,)])

@@ -1,4 +1,4 @@
-"""Heaps, the GIL, Ctrl-C, exits and forks."""
+"""Heaps, the GIL and Ctrl-C."""
 
 import http.client
 import pickle
@@ -21,6 +21,12 @@ class HeapTest(HeapCase):
         numbers = self.heap.map("numbers", int, int)
         self.heap.close()
         self.assertRaises(farheap.UsageError, numbers.get, 1)
+
+    def test_no_handle_can_be_pickled(self) -> None:
+        for handle in (self.heap, self.heap.frame("rows"), farheap.col("n"),
+                       self.heap.map("numbers", int, int)):
+            for protocol in range(pickle.HIGHEST_PROTOCOL + 1):
+                self.assertRaises((TypeError, pickle.PicklingError), pickle.dumps, handle, protocol)
 
     def test_roots_are_listed_beside_their_owner(self) -> None:
         self.heap.map("names", int, str).update({1: "a", 2: "b"})
@@ -179,78 +185,29 @@ class OutageTest(HeapCase):
                     pass
         """, "unavailable\nstopped\nstopped\n2000000 2\n")
 
-
-class ExitTest(HeapCase):
-    def test_an_exit_saves_despite_open_streams_and_busy_threads(self) -> None:
-        self.check_script("""
-            import threading, pyarrow as pa
-            heap = farheap.open(name)
-            frame = heap.frame("rows")
-            frame.append({"n": pa.array(range(3_000_000))})
-            reader = frame.to_batches()
-            reader.read_next_batch()
-            numbers = heap.map("numbers", int, int)
-            numbers[1] = 2
-            loop = iter(numbers)
-            next(loop)
-            def spin(call):
-                while True:
-                    call()
-            for call in (lambda: numbers.get(3), frame.filter(farheap.col("n") > 5).count):
-                threading.Thread(target=spin, args=[call], daemon=True).start()
-        """)
-        self.assertEqual(self.heap.map("numbers", int, int), {1: 2})
-        self.assertEqual(self.heap.frame("rows").count(), 3_000_000)
-
-    def test_an_exit_that_loses_writes_says_so(self) -> None:
-        result = self.run_script("""
-            heap = farheap.open(name)
-            heap.map("numbers", int, int)[1] = 2
-            import os, signal, subprocess, sys
-            taker = f'''
-            import farheap, os, signal
-            os.kill({os.getpid()}, signal.SIGSTOP)
-            farheap.open({name!r}, take_over=True, wait_for_owner=0).close()
-            os.kill({os.getpid()}, signal.SIGCONT)
-            '''
-            subprocess.check_call([sys.executable, "-c", taker])
-        """)
-        is_saved = 1 in self.heap.map("numbers", int, int)
-        self.assertEqual(result.returncode, 0 if is_saved and not result.stderr else 74)
-
-    def test_a_forked_child_cannot_harm_its_parent(self) -> None:
-        self.check_script("""
-            import os, sys, pyarrow as pa
-            heap = farheap.open(name)
-            numbers, frame = heap.map("numbers", int, int), heap.frame("rows")
-            numbers[1] = 1
-            frame.append({"n": pa.array(range(3_000_000))})
-            reader = frame.to_batches()
-            rows = reader.read_next_batch().num_rows
-            if os.fork() == 0:
-                for call in (numbers.clear, frame.count, heap.flush, reader.read_next_batch):
-                    try:
-                        call()
-                    except (farheap.Forked, OSError) as error:
-                        print(type(error).__name__)
-                sys.exit(0)
-            print(os.wait()[1], numbers[1], rows + reader.read_all().num_rows)
-        """, "Forked\nForked\nForked\nOSError\n0 1 3000000\n")
-
-    def test_workers_save_the_heaps_that_they_leave_open(self) -> None:
-        self.check_script("""
-            import multiprocessing
-            def work(method):
-                global left_open
-                left_open = farheap.open(name)
-                left_open.map("methods", str, bool)[method] = True
-            if __name__ == "__main__":
-                with farheap.open(name + "-parent"):
-                    for method in multiprocessing.get_all_start_methods():
-                        context = multiprocessing.get_context(method)
-                        worker = context.Process(target=work, args=[method])
-                        worker.start()
-                        worker.join()
-                        assert worker.exitcode == 0
-        """)
-        self.assertEqual(set(self.heap.map("methods", str, bool)), {"fork", "forkserver", "spawn"})
+    def test_a_change_that_was_stopped_does_not_happen_later(self) -> None:
+        for change in ("frame.append(rows)", "frame.append(rows.to_batches())",
+                       "frame.drop_rows_before(1)"):
+            self.heap.frame(change).append({"n": [1]})
+            self.check_script(f"""
+                import os, random, signal, time, pyarrow as pa
+                signal.signal(signal.SIGALRM, signal.default_int_handler)
+                os.environ["FARHEAP_NAME"] = "cut-off"
+                with open("new-faults", "w") as rules:
+                    rules.write("between=cut-off and=* block")
+                rows = pa.table({{"n": [random.getrandbits(62) for _ in range(900)]}})
+                heap = farheap.open(name, timeout=200)
+                frame = heap.frame({change!r})
+                frame.count()
+                os.rename("new-faults", os.environ["FARHEAP_FAULTS"])
+                time.sleep(0.2)  # The rules are read now and then.
+                try:
+                    signal.setitimer(signal.ITIMER_REAL, 0.5)
+                    {change}
+                    time.sleep(200)
+                except KeyboardInterrupt:
+                    at_once = frame.count()
+                os.remove(os.environ["FARHEAP_FAULTS"])
+                frame.drop_rows_before(0)  # It waits for its turn.
+                print(frame.count() == at_once)
+            """, "True\n")

@@ -2,12 +2,14 @@
 
 import random
 import subprocess
+import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from operator import methodcaller
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 from heap_case import HeapCase
 from random_frames import Make, binary, integer, real, signed, text
@@ -68,6 +70,79 @@ class MapTest(HeapCase):
             self.assertEqual(farheap.roots(self.name)[0].count, 1)
 
         self.heap.map("far", int, int).update(entries())
+
+    def test_an_iterator_may_use_its_buffer_again(self) -> None:
+        far: Any = self.heap.map("far", bytes, bytes)
+        buffer = bytearray(1)
+        far.update((buffer, buffer) for buffer[0] in range(4))
+        self.assertEqual(far.get_many(buffer for buffer[0] in range(2)), [b"\0", b"\1"])
+        self.assertEqual(far.delete_many(buffer for buffer[0] in range(3)), 3)
+        self.assertEqual(far, {b"\3": b"\3"})
+
+    def test_large_values_do_not_wait_for_a_full_batch(self) -> None:
+        far = self.heap.map("far", int, bytes)
+
+        def entries() -> Iterator[tuple[int, bytes]]:
+            yield from ((i, bytes(100_000)) for i in range(40))
+            with ThreadPoolExecutor(1) as other:
+                self.assertGreater(other.submit(len, far).result(), 25)
+
+        far.update(entries())
+        self.assertEqual(far.get_many([0, -1, *range(40)]),
+                         [bytes(100_000), None] + [bytes(100_000)] * 40)
+
+    def test_a_key_that_is_too_long_ends_a_batch_there(self) -> None:
+        far = self.heap.map("far", str, int)
+        keys = ["a", "b", "c" * 100_000, "d"]
+        self.assertRaises(farheap.InvalidArgument, far.update, dict.fromkeys(keys, 1))
+        self.assertEqual(far, {"a": 1, "b": 1})
+        far["d"] = 1
+        self.assertRaises(farheap.InvalidArgument, far.delete_many, keys[1:])
+        self.assertEqual(far, {"a": 1, "d": 1})
+
+    def test_numpy_is_not_taken_for_bytes_or_rounded(self) -> None:
+        blocks: Any = self.heap.map("blocks", int, bytes)
+        self.assertRaises(TypeError, blocks.__setitem__, 1, np.int64(5))
+        reals: Any = self.heap.map("reals", int, float)
+        self.assertRaises(farheap.InvalidArgument, reals.__setitem__, 1, np.int64(2**53 + 1))
+
+    def test_a_loop_sees_its_own_writes(self) -> None:
+        self.reopen(budget_bytes=8 << 20)
+        for count in (1000, 20_000):
+            far, again = (self.heap.map(str(count), int, int) for _ in range(2))
+            far.update((key, 100) for key in range(count))
+            for key, balance in far.items():
+                again[key] = balance - 10
+                again[(key + 1) % count] += 10
+            self.assertEqual(sum(far.values()), 100 * count)
+            far.update((key ^ 1, value + 1) for key, value in far.items())
+            self.assertEqual(sum(far.values()), 100 * count + 3 * count // 2)
+            for key in far:
+                del again[key ^ 1]
+            self.assertEqual(len(far), count // 2)
+            for seen, _ in enumerate(far):
+                again.clear()
+            self.assertEqual(seen, 0)
+
+    def test_popitem_is_one_step(self) -> None:
+        """Another thread may act wherever Python code runs. The tracer acts at each such line."""
+        far = self.heap.map("far", int, int)
+        last = 0
+
+        def store(*_: object) -> Any:
+            nonlocal last
+            if 0 in far:
+                far[0] = last = last + 1
+            return store
+
+        far[0] = 0
+        sys.settrace(store)
+        try:
+            taken = far.popitem()
+        finally:
+            sys.settrace(None)
+        self.assertEqual(taken, (0, last))
+        self.assertRaises(KeyError, far.popitem)
 
     def test_one_key_is_not_taken_for_several(self) -> None:
         far = self.heap.map("far", str, int)

@@ -1,0 +1,37 @@
+// An append whose batches Python hands over one by one. It runs on a thread of its own, so Ctrl-C
+// ends any wait, and no Python code runs beneath the library's. These calls need the GIL.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "bindings.hpp"
+#include "farheap/arrow.hpp"
+#include "frame/arrow/arrow_owner.hpp"
+
+namespace farheap::python {
+
+class Load {
+ public:
+  using Append = std::function<void(ArrowArrayStream&, const std::stop_token&)>;
+
+  Load(const py::capsule& schema, Append append);
+  Load(Load&&) = default;
+  ~Load();
+
+  /// These raise if the append has failed. The batch has been copied when `add` returns.
+  void add(const py::capsule& batch);
+  void commit();
+  /// It then changes nothing, unless it has already. This waits only a moment for its end.
+  void stop();
+
+ private:
+  struct Line;
+
+  void hand_over(frame::ArrowOwner<ArrowArray> batch);
+
+  std::shared_ptr<Line> line_;
+};
+
+}  // namespace farheap::python
