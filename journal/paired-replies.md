@@ -45,6 +45,21 @@ It does the same if it holds a later owner's writes, which would supersede this 
 A test gives a new member a watermark 1,000 writes ahead. In 0.7.0 it drops every write. Now it confirms none, and the leader replaces it.
 An assertion in the owner would have been wrong, since a server of 0.7 can still bring such a watermark.
 
+## The simulator
+
+It had met the mispaired page once in 60,000 seeds, with one heap and one worker. `--disks --failing-stops` was tuned against 0.7.0's servers, with a counter on each read-through:
+
+| Try | Seeds | Read-throughs on an idle link | Wrong answers |
+|---|---:|---:|---:|
+| Two more heaps, and a disk that hangs for up to 1.5 s near a stop | 40 | 27 | 0, also in 150 seeds |
+| The second server is asked to stop only once its twin has left | 100 | 107 | 0 |
+| Programs close cleanly and reopen as the disk hangs. Half of the seeds have few other faults. | 100 | 180 | 0 |
+| Three more heaps on 3 or 4 servers, and most hangs last 250 to 550 ms | 160 | 541 | 3 |
+
+With 0.7.0's servers and programs, 17 of seeds 1 to 1,000 then failed, first seed 14. With the fixes, none of 2,000 fresh seeds did: 1,000 from 4100000000, and 1,000 from 4110000000 with `--absences --clones`. All were built with Clang.
+
+The first guess, that more faults would find it sooner, was wrong: a pool that is mostly down reads through nothing. A program reads through only if it need not level, and only until the leader calls the disk stalled.
+
 ## Costs
 
 A section of writes costs three more comparisons. A pulled object costs a comparison of its container and hash. A scan of keys alone hashes each key. None was measured.

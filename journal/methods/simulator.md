@@ -72,6 +72,8 @@ About one such seed in 1,000 fails on a known issue.
 
 With `--slow-disks`, a third of the faults make the syncs of one disk, some or all take 0.1 to 2 s.
 
+With `--failing-stops`, the pool has four heaps, and each server one to three workers. Over half of the faults have a disk hang and then fail, in a rolling restart or a repair, while programs reopen their heaps. No fault destroys data, so the three other heaps have no excuse for any loss. It [finds 0.7.0's mispaired page](../paired-replies.md#the-simulator).
+
 With `--losses`, a server may lose its memory or its disk though it has a shard's last copy. That shard may then throw `DataLost` while its record calls it lost, but never give an old value. The other shards are audited as usual.
 A server that names a destroyed disk as its reason not to stop gets that disk forgotten again.
 

@@ -44,6 +44,9 @@ math(EXPR slow_disk_seeds "${seeds} / 2")
 add_test(NAME Simulator.SlowDisks COMMAND farheap-sim --disks --slow-disks --seeds
                                           ${slow_disk_seeds})
 
+add_test(NAME Simulator.FailingStops COMMAND farheap-sim --disks --failing-stops --seeds
+                                             ${full_pool_seeds})
+
 math(EXPR clone_seeds "${seeds} / 2")
 add_test(NAME Simulator.Clones COMMAND farheap-sim --clones --seeds ${clone_seeds})
 add_test(NAME Simulator.ClonesWithDisks COMMAND farheap-sim --clones --disks --seeds ${clone_seeds})

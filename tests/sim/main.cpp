@@ -33,6 +33,10 @@ int main(int argc, char** argv) {
   app.add_flag("--accepts-losses", mode.accepts_losses, "Keep running accept-loss too")
       ->needs("--forgets");
   app.add_flag("--racks", mode.racks, "Pause whole racks, and restart servers out of reach");
+  app.add_flag("--failing-stops", mode.failing_stops,
+               "Run several heaps and workers, and fail disks around planned stops")
+      ->needs("--disks")
+      ->excludes("--full-pool", "--flash", "--forgets", "--racks");
   app.add_flag("--translates", mode.translates, "Translate one coordinator's messages for 0.6");
   app.add_flag("--forced-recoveries", mode.forced_recoveries,
                "Only restore etcd, and force its recovery without servers that then return");

@@ -135,7 +135,7 @@ bool Simulation::try_to_start_server(std::size_t index) {
         network, server_address(index), capacities_[index], shape_.page_bytes,
         coordinator_addresses_, disk(index),
         shape_.racks == 0 ? "" : fmt::format("rack{}", index % shape_.racks), shape_.scrub_pace,
-        shape_.flash_bytes);
+        shape_.flash_bytes, shape_.workers);
   } catch (const Error& error) {
     world.trace("{} does not start: {}", server_address(index), error.what());
     return false;
@@ -197,9 +197,15 @@ Owner& Simulation::start_owner(OpenOptions options) {
   if (options.servers_take_lifelines && !options.only_reads && !options.take_over &&
       !options.replace_silent_owner_after)
     options.on_open = [this](const auto& record) { check_nobody_is_deposed(record); };
-  return *owners.emplace_back(std::make_unique<Owner>(
-      network, fmt::format("client{}", ++owners_started_), coordinator_addresses_, options, model,
-      [this](protocol::ServerId id) { return find_server(id); }));
+  return *owners.emplace_back(
+      start_owner_of(fmt::format("client{}", ++owners_started_), options, model));
+}
+
+std::unique_ptr<Owner> Simulation::start_owner_of(std::string address, const OpenOptions& options,
+                                                  Model& its_model) {
+  return std::make_unique<Owner>(network, std::move(address), coordinator_addresses_, options,
+                                 its_model,
+                                 [this](protocol::ServerId id) { return find_server(id); });
 }
 
 std::unique_ptr<Reader> Simulation::start_reader(protocol::FindHeap heap) {
@@ -236,8 +242,11 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     world.witness(entry.value);
     auto stored = protocol::decode<protocol::HeapRecord>(entry.value);
     if (!reply.applied || !stored) continue;
-    if (world.tracing()) world.trace("{}", describe(*stored));
-    if (stored->epoch < record_.epoch) continue;
+    if (stored->name.starts_with(kNeighbourPrefix)) neighbours_.insert(stored->heap);
+    const bool is_neighbours = neighbours_.contains(stored->heap);
+    if (world.tracing())
+      world.trace("{}{}", is_neighbours ? stored->name + ": " : "", describe(*stored));
+    if (is_neighbours || stored->epoch < record_.epoch) continue;
     copies.check(without_erased_copies(record_), *stored);
     check_spans_of_disks(*stored);
     catch_ups += count_catch_ups(*stored);

@@ -25,8 +25,9 @@ struct Shape {
   /// Small, so that a repair of a few objects takes several steps.
   std::size_t page_bytes = 512;
   bool rebalance = false;
-  std::size_t disks = 0;  // The first so many servers have one.
-  std::size_t racks = 0;  // Servers are dealt among so many. With none, each has its own.
+  std::size_t workers = 1;  // Of each server.
+  std::size_t disks = 0;    // The first so many servers have one.
+  std::size_t racks = 0;    // Servers are dealt among so many. With none, each has its own.
   Duration restart_wait = coordinator::Policy{}.restart_wait;
   server::ScrubPace scrub_pace;
   std::uint64_t flash_bytes = 0;  // If not zero, every value spills to faulty flash of this size.
@@ -63,6 +64,9 @@ class Simulation {
   void set_capacity(std::size_t server, std::uint64_t bytes) { capacities_[server] = bytes; }
   void start_coordinator(std::size_t index);
   Owner& start_owner(OpenOptions options = {});
+  /// For a neighbour's heap, which nothing else here watches.
+  std::unique_ptr<Owner> start_owner_of(std::string address, const OpenOptions& options,
+                                        Model& its_model);
   std::unique_ptr<Reader> start_reader(protocol::FindHeap heap = {.name = "heap"});
   void crash(const Owner& owner);
   void drain(std::size_t server, bool draining);
@@ -197,6 +201,7 @@ class Simulation {
   std::vector<std::string> coordinator_addresses_;
   std::vector<std::uint64_t> capacities_;
   std::vector<protocol::ServerId> servers_started_;
+  std::set<protocol::HeapId> neighbours_;
   std::map<Key, Corruption> corrupted_;
   /// Those that an operator has tried to forget. The pool need not mend a key from one.
   std::set<protocol::ServerId> forgotten_;

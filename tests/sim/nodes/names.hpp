@@ -10,6 +10,8 @@ namespace farheap::sim {
 
 inline constexpr std::string_view kTenant = "default";
 inline constexpr protocol::ContainerId kContainers = 2;
+/// How the names of a pool's other heaps begin.
+inline constexpr std::string_view kNeighbourPrefix = "neighbour";
 
 inline std::string server_address(std::size_t index) { return fmt::format("server{}", index); }
 inline std::string coordinator_address(std::size_t index) {

@@ -1,5 +1,7 @@
 #include "sim/nodes/server_node.hpp"
 
+#include <algorithm>
+
 #include "protocol/checksum.hpp"
 #include "protocol/journal_footprint.hpp"
 #include "protocol/owner_lifeline.hpp"
@@ -32,19 +34,22 @@ server::Archive* restore(server::Archive* archive, server::Holdings& holdings) {
 ServerNode::ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
                        std::size_t page_bytes, const std::vector<std::string>& coordinators,
                        SimulatedDisk* disk, const std::string& rack,
-                       const server::ScrubPace& scrub_pace, std::uint64_t flash_bytes)
+                       const server::ScrubPace& scrub_pace, std::uint64_t flash_bytes,
+                       std::size_t workers)
     : Process(network, std::move(address)),
       disk_(disk),
       rack_(rack.empty() ? this->address() : rack),
       archive_(open_archive(disk)),
-      holdings_(
-          archive_ ? archive_->self() : world().id(),
-          {.capacity_bytes = capacity_bytes, .flash = open_flash(flash_bytes, capacity_bytes)},
-          1 + world().now().time_since_epoch().count()),
+      holdings_(archive_ ? archive_->self() : world().id(),
+                {.capacity_bytes = capacity_bytes,
+                 .lanes = workers,
+                 .flash = open_flash(flash_bytes, capacity_bytes)},
+                1 + world().now().time_since_epoch().count()),
       gate_(restore(archive_.get(), holdings_)),
-      replica_(holdings_, 0, built_in_agents(), *this, page_bytes, scrub_pace),
       reporter_(holdings_),
       reads_(holdings_.counts(0)) {
+  for (std::size_t index = 0; index < workers; ++index)
+    workers_.push_back(std::make_unique<Worker>(*this, index, page_bytes, scrub_pace));
   world().trace("{} starts as {:x}", this->address(), id());
   if (disk != nullptr) {
     const auto delay = [this](const auto& below) {
@@ -122,7 +127,10 @@ void ServerNode::beat() {
   }
   tell_coordinators(reporter_.heartbeat(world().now()));
   after(std::chrono::milliseconds(protocol::kHeartbeatIntervalMs), [this] { beat(); });
-  if (replica_.is_scrub_due(world().now())) work_soon();
+  const auto is_scrub_due = [this](const auto& worker) {
+    return worker->replica.is_scrub_due(world().now());
+  };
+  if (std::ranges::any_of(workers_, is_scrub_due)) work_soon();
   if (!stop_) return;
   tell_coordinators(stop_->next_call());
   leave_if_allowed();
@@ -151,13 +159,20 @@ void ServerNode::tell_coordinators(const protocol::ControlMessage& message) {
   for (const auto& [link, address] : coordinator_links_) send_control(link, frame);
 }
 
+server::Replica& ServerNode::replica_of(Socket socket) {
+  const auto found = workers_of_sockets_.find(socket);
+  return found != workers_of_sockets_.end() ? found->second->replica : workers_.front()->replica;
+}
+
 void ServerNode::on_accept(Socket socket, const std::string& peer_address) {
-  replica_.on_accept(socket, {std::string(is_client(peer_address) ? kTenant : "")},
-                     {.id = protocol::kLifelineSegmentBytes});
+  if (workers_.size() > 1) workers_of_sockets_[socket] = world().pick(workers_).get();
+  replica_of(socket).on_accept(socket, {std::string(is_client(peer_address) ? kTenant : "")},
+                               {.id = protocol::kLifelineSegmentBytes});
 }
 
 void ServerNode::on_frame(Socket socket, std::string_view frame) {
-  replica_.tick(world().now());
+  server::Replica& replica = replica_of(socket);
+  replica.tick(world().now());
   // A simulation's data is so small that hardly any reader would wait for flash.
   if (flash_ && world().one_in(4)) holdings_.store().lane(0).flash()->reader.forget();
   if (coordinator_links_.contains(socket)) {
@@ -177,16 +192,16 @@ void ServerNode::on_frame(Socket socket, std::string_view frame) {
         if (coordinator_links_.contains(socket)) network().send(socket, std::move(answer));
       });
     } else if (rolls_.obeys(terms_[socket]) || !protocol::is_leaders_order(message)) {
-      replica_.on_control(message);
+      replica.on_control(message);
     }
   } else {
-    replica_.on_frame(socket, frame);
+    replica.on_frame(socket, frame);
   }
   work_soon();
 }
 
 void ServerNode::on_close(Socket socket) {
-  replica_.on_host_closed(socket);
+  replica_of(socket).on_host_closed(socket);
   on_reset(socket);
 }
 
@@ -196,26 +211,14 @@ void ServerNode::on_reset(Socket socket) {
     return;
   }
   channels_.erase(socket);
-  replica_.tick(world().now());
-  replica_.on_close(socket);
+  replica_of(socket).tick(world().now());
+  replica_of(socket).on_close(socket);
   work_soon();
 }
 
-// Long requests run a few slices at a time, so that writes and records land in the middle of them.
+// Any of them may hold up what another has retired.
 void ServerNode::work_soon() {
-  if (std::exchange(work_due_, true)) return;
-  after(std::max(busy_until_ - world().now(), world().up_to(100us)), [this] {
-    work_due_ = false;
-    replica_.tick(world().now());
-    if (replica_.work() || replica_.awaits_flash()) {
-      work_soon();
-    } else if (replica_.wants_ticks() && !std::exchange(tick_due_, true)) {
-      after(20ms, [this] {
-        tick_due_ = false;
-        work_soon();
-      });
-    }
-  });
+  for (const auto& worker : workers_) worker->work_soon();
 }
 
 void ServerNode::send(server::ConnectionId connection, std::string frame) {
@@ -234,18 +237,45 @@ void ServerNode::send(server::ConnectionId connection, std::string frame) {
   network().send(connection, std::move(frame));
 }
 
-server::ConnectionId ServerNode::dial(protocol::ServerId /*server*/, const std::string& address) {
-  return *dialled_.insert(network().dial(*this, address)).first;
+ServerNode::Worker::Worker(ServerNode& node, std::size_t index, std::size_t page_bytes,
+                           const server::ScrubPace& scrub_pace)
+    : replica(node.holdings_, index, built_in_agents(), *this, page_bytes, scrub_pace),
+      node_(node) {}
+
+// Long requests run a few slices at a time, so that writes and records land in the middle of them.
+void ServerNode::Worker::work_soon() {
+  if (std::exchange(work_due_, true)) return;
+  World& world = node_.world();
+  node_.after(std::max(node_.busy_until_ - world.now(), world.up_to(100us)), [this, &world] {
+    work_due_ = false;
+    replica.tick(world.now());
+    if (replica.work() || replica.awaits_flash()) {
+      node_.work_soon();
+    } else if (replica.wants_ticks() && !std::exchange(tick_due_, true)) {
+      node_.after(20ms, [this] {
+        tick_due_ = false;
+        node_.work_soon();
+      });
+    }
+  });
 }
 
-void ServerNode::close(server::ConnectionId connection) {
-  channels_.erase(connection);
-  network().close(connection);
+server::ConnectionId ServerNode::Worker::dial(protocol::ServerId /*server*/,
+                                              const std::string& address) {
+  const Socket socket = node_.network().dial(node_, address);
+  node_.dialled_.insert(socket);
+  node_.workers_of_sockets_[socket] = this;
+  return socket;
 }
 
-std::vector<protocol::ChannelOffer> ServerNode::open_channels(server::ConnectionId connection,
-                                                              const server::Owner& owner) {
-  channels_[connection] = owner;
+void ServerNode::Worker::close(server::ConnectionId connection) {
+  node_.channels_.erase(connection);
+  node_.network().close(connection);
+}
+
+std::vector<protocol::ChannelOffer> ServerNode::Worker::open_channels(
+    server::ConnectionId connection, const server::Owner& owner) {
+  node_.channels_[connection] = owner;
   return {{.id = connection}};
 }
 

@@ -1,4 +1,4 @@
-// A memory server in the simulation: the production replica and store, with one worker.
+// A memory server in the simulation: the production replicas and store. Its workers take turns.
 #pragma once
 
 #include <map>
@@ -21,12 +21,13 @@
 
 namespace farheap::sim {
 
-class ServerNode final : public Process, private server::Outputs {
+class ServerNode final : public Process {
  public:
   ServerNode(Network& network, std::string address, std::uint64_t capacity_bytes,
              std::size_t page_bytes, const std::vector<std::string>& coordinators,
              SimulatedDisk* disk = nullptr, const std::string& rack = {},
-             const server::ScrubPace& scrub_pace = {}, std::uint64_t flash_bytes = 0);
+             const server::ScrubPace& scrub_pace = {}, std::uint64_t flash_bytes = 0,
+             std::size_t workers = 1);
 
   protocol::ServerId id() const { return holdings_.self(); }
   /// As SIGTERM does. `on_leave` is called, from outside this object, when the process may end.
@@ -85,14 +86,38 @@ class ServerNode final : public Process, private server::Outputs {
   void on_reset(Socket socket) override;
 
  private:
-  void send(server::ConnectionId connection, std::string frame) override;
-  server::ConnectionId dial(protocol::ServerId server, const std::string& address) override;
-  void close(server::ConnectionId connection) override;
-  void tell_coordinators(const protocol::ControlMessage& message) override;
-  void report_soon() override;
-  std::vector<protocol::ChannelOffer> open_channels(server::ConnectionId connection,
-                                                    const server::Owner& owner) override;
+  class Worker final : private server::Outputs {
+   public:
+    Worker(ServerNode& node, std::size_t index, std::size_t page_bytes,
+           const server::ScrubPace& scrub_pace);
 
+    void work_soon();
+
+    server::Replica replica;
+
+   private:
+    void send(server::ConnectionId connection, std::string frame) override {
+      node_.send(connection, std::move(frame));
+    }
+    server::ConnectionId dial(protocol::ServerId server, const std::string& address) override;
+    void close(server::ConnectionId connection) override;
+    void tell_coordinators(const protocol::ControlMessage& message) override {
+      node_.tell_coordinators(message);
+    }
+    void report_soon() override { node_.report_soon(); }
+    std::vector<protocol::ChannelOffer> open_channels(server::ConnectionId connection,
+                                                      const server::Owner& owner) override;
+
+    ServerNode& node_;
+    bool work_due_ = false;
+    bool tick_due_ = false;
+  };
+
+  void send(server::ConnectionId connection, std::string frame);
+  void tell_coordinators(const protocol::ControlMessage& message);
+  void report_soon();
+  /// The first takes the control messages.
+  server::Replica& replica_of(Socket socket);
   void join(const std::string& coordinator);
   void send_control(Socket link, std::string frame);
   void beat();
@@ -108,14 +133,13 @@ class ServerNode final : public Process, private server::Outputs {
   std::unique_ptr<server::FaultyFlash> faulty_flash_;
   server::Holdings holdings_;
   server::SyncGate gate_;
-  server::Replica replica_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::map<Socket, Worker*> workers_of_sockets_;
   server::Reporter reporter_;
   server::DatagramReads reads_;
   std::map<Socket, std::string> coordinator_links_;
   std::map<Socket, server::Owner> channels_;  // A channel has its connection's number.
   Instant busy_until_;
-  bool work_due_ = false;
-  bool tick_due_ = false;
   protocol::RollKeeper rolls_;
   std::map<Socket, std::uint64_t> terms_;
   std::optional<server::StopRequest> stop_;

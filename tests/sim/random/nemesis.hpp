@@ -6,7 +6,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sim/random/workload.hpp"
@@ -25,6 +27,9 @@ class Nemesis {
   void favour_racks(std::size_t racks);
   /// From now on about a third of the faults slow down one disk, some or all.
   void favour_slow_disks();
+  /// From now on no fault destroys data or takes etcd back, and about half have a disk hang and
+  /// then fail around a planned stop. Every server must have a disk.
+  void favour_failing_stops(std::function<void(Duration)> restart_neighbours);
   /// From now on a server may lose its memory or its disk though no other has its writes.
   void destroy_last_copies() { destroys_last_copies_ = true; }
   /// Those that this has left with no whole copy.
@@ -92,6 +97,14 @@ class Nemesis {
   // In absences.cpp.
   void silence_server();
   void cut_power_of_one();
+  // In failing_stops.cpp.
+  /// The members of a shard. Empty while the pool is short of a copy or stopping a server.
+  std::optional<std::pair<std::size_t, std::size_t>> pick_sound_twins();
+  void ask_to_stop(std::size_t index);
+  void fail_disk_soon(std::size_t index);
+  void hang_and_fail_disk(std::size_t index);
+  void fail_disk_in_a_rolling_restart();
+  void fail_disk_in_a_repair();
   // In rack_faults.cpp.
   void pause_rack();
   void restart_out_of_reach();
@@ -100,6 +113,7 @@ class Nemesis {
   World& world_;
   Workload& workload_;
   std::vector<Fault> menu_;
+  std::function<void(Duration)> restart_neighbours_;
   Duration longest_gap_;
   testing::MemoryStore backup_;
   std::uint64_t faults_ = 0;

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <deque>
 #include <functional>
 
 #include "base/units.hpp"
@@ -14,6 +15,7 @@
 #include "sim/random/hasty_operator.hpp"
 #include "sim/random/health_watch.hpp"
 #include "sim/random/known_bugs.hpp"
+#include "sim/random/neighbour.hpp"
 #include "sim/random/nemesis.hpp"
 
 namespace farheap::sim {
@@ -109,7 +111,21 @@ Shape pick_shape(World& world, const Mode& mode) {
   shape.has_coordinator_of_0_6 = mode.translates;
   if (mode.flash) shape.flash_bytes = world.pick<std::uint64_t>({128 * kKiB, kMiB, 8 * kMiB});
   if (mode.racks) shape.racks = 2 + world.below(2);
+  if (mode.failing_stops) {
+    // With few servers and several shards, each fault meets every heap.
+    shape.disks = shape.servers = 3 + world.below(2);
+    shape.shards += 2;
+    shape.workers = 1 + world.below(3);
+  }
   return shape;
+}
+
+void begin_failing_stops(Simulation& simulation, Nemesis& nemesis,
+                         std::deque<Neighbour>& neighbours) {
+  nemesis.favour_failing_stops([&neighbours](Duration delay) {
+    for (Neighbour& neighbour : neighbours) neighbour.restart_after(delay);
+  });
+  for (const std::size_t number : {1, 2, 3}) neighbours.emplace_back(simulation, number);
 }
 
 SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mode) {
@@ -138,6 +154,8 @@ SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mo
     workload.read_every_copy();
   }
   if (mode.slow_disks) nemesis.favour_slow_disks();
+  std::deque<Neighbour> neighbours;
+  if (mode.failing_stops) begin_failing_stops(simulation, nemesis, neighbours);
   std::optional<HealthWatch> health;
   if (mode.racks) {
     nemesis.favour_racks(shape.racks);
@@ -156,6 +174,7 @@ SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mo
   nemesis.stop();
   world.run_for(Nemesis::kLongestFault / 2);
   workload.stop();
+  for (Neighbour& neighbour : neighbours) neighbour.stop();
   world.run_for(Nemesis::kLongestFault / 2);
   // The call that ended a drain may have found no leader.
   world.run_for(2s);
@@ -184,6 +203,7 @@ SeedResult run_faults(Simulation& simulation, std::uint64_t seed, const Mode& mo
     simulation.drain(server, false);
   await_restarts(simulation, nemesis.destroyed_shards(), shape, mode.full_pool);
   if (cloners) cloners->audit();
+  for (Neighbour& neighbour : neighbours) neighbour.audit();
   ShardSet doomed = nemesis.destroyed_shards();
   for (protocol::ShardIndex shard = 0; shard < simulation.record().shards.size(); ++shard) {
     if (accepted_loss && simulation.record().shards[shard].lost) doomed.insert(shard);

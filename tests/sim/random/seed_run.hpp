@@ -30,6 +30,8 @@ struct Mode {
   bool full_pool = false;
   bool disks = false;
   bool slow_disks = false;
+  /// The pool has several heaps and workers, and its disks hang and fail around planned stops.
+  bool failing_stops = false;
   /// Every value spills, to flash that fails and stalls, and in some seeds is full.
   bool flash = false;
   bool clones = false;
