@@ -143,6 +143,8 @@ std::string type_tag() {
       static const std::string& layout =
           *new std::string(detail::describe(detail::maker_of<T, false>()));
       tag += layout;
+    } else if constexpr (!detail::format_of_number<std::remove_cv_t<T>>().empty()) {
+      tag += detail::describe_number(typeid(T), detail::format_of_number<std::remove_cv_t<T>>());
     }
     return tag;
   }

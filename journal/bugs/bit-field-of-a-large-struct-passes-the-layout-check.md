@@ -8,7 +8,7 @@
 
 **Fix.** The specimen is allocated, and the search skips arrays. A stored layout with no widths is accepted, and the first opening adds them. A lone bit-field whose width cannot be seen needs vouching.
 
-**Test.** `StricterLayouts.ABitFieldOfALargeStructIsSeenFromTheFirstOpeningOn`.
+**Test.** `StricterLayouts.ABitFieldOfALargeStructWithNoStoredWidthMustBeConfirmed`, since [a later fix](bit-field-changed-with-the-upgrade-is-misread.md).
 
 **Cost.** A width that changes in the same build as the upgrade cannot be noticed.
 

@@ -64,7 +64,7 @@ Inspector::Root Inspector::read_root(std::string_view record) {
   using Layouts = runtime::RootLayouts::Record;
   runtime::Catalog::Root root = runtime::Catalog::decode_root(record);
   if (const auto layouts = records_.find(kSettingsContainer, Layouts::key_of(root.id)))
-    root.type.layouts = Layouts::decode(*layouts).first;
+    root.type.layouts = Layouts::decode(*layouts).fullest_view();
   return {root.id, RootShape(root.type)};
 }
 

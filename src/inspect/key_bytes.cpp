@@ -90,9 +90,6 @@ class KeyWriter {
       for (std::size_t index = 0; index < type.parts.size(); ++index)
         put(type.parts[index].type, value[index], depth);
     }
-    // Inside such a type, a layout does not show that a struct has a codec.
-    if (type.kind == Kind::kStandard && may_be_flat(layout_, row) && layout_.has_programs_types())
-      key.doubt = "a part of it may have a Codec";
   }
 
   void expect(bool is_as_expected, std::size_t row, const Json& value) const {
@@ -108,7 +105,8 @@ class KeyWriter {
   void put(std::size_t row, const Json& value, int depth) {
     if (flat_bytes(layout_, row)) return put_flat(row, value, depth);
     if (layout_[row].kind == Kind::kArray && may_be_flat(layout_, row)) refuse(row);
-    put_parts(row, value, depth);
+    put_parts(layout_[row].stored_as.value_or(row), value, depth);
+    if (may_hide_codec(layout_, row)) key.doubt = "a part of it may have a Codec";
   }
 
   void put_count(std::size_t count) {

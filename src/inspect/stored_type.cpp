@@ -182,6 +182,15 @@ bool may_be_flat(const Layout& layout, std::size_t row) {
   return true;
 }
 
+bool may_hide_codec(const Layout& layout, std::size_t row) {
+  const Layout::Type& type = layout[row];
+  const auto may_have_codec = [&](const Layout::Part& part) {
+    return layout[part.type].kind > Kind::kFloat && layout[part.type].kind != Kind::kFarPointer;
+  };
+  return type.kind == Kind::kStandard && !type.stored_as && type.name != "tuple" &&
+         may_be_flat(layout, row) && std::ranges::any_of(type.parts, may_have_codec);
+}
+
 bool is_collection(const Layout::Type& type) {
   return type.kind == Kind::kStandard && type.parts.size() == 1 && type.name != "optional" &&
          type.name != "variant" && type.name != "tuple";

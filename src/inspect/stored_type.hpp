@@ -74,6 +74,9 @@ struct RootShape {
 std::optional<std::size_t> flat_bytes(const runtime::Layout& layout, std::size_t row);
 /// False only if it cannot be trivially copyable. A layout does not say so of a standard type.
 bool may_be_flat(const runtime::Layout& layout, std::size_t row);
+/// For a part of what is stored part by part. Up to 0.7, the layout of a flat optional, variant or
+/// pair did not show its parts' codecs.
+bool may_hide_codec(const runtime::Layout& layout, std::size_t row);
 bool is_collection(const runtime::Layout::Type& type);
 /// A `char` or an `int8_t`, which a layout does not tell apart.
 bool is_character(const runtime::Layout::Type& type);

@@ -249,7 +249,8 @@ class ValueReader {
     if (const auto bytes = flat_bytes(layout_, row))
       return flat(row, take_bytes(rest, *bytes), depth);
     check_decodable(kind != Kind::kArray || !may_be_flat(layout_, row));
-    return take_parts(row, rest, depth);
+    check_decodable(!may_hide_codec(layout_, row));
+    return take_parts(layout_[row].stored_as.value_or(row), rest, depth);
   }
 
   Json take_parts(std::size_t row, std::string_view& rest, int depth) const {

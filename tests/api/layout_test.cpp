@@ -225,6 +225,17 @@ struct Everything {
   SharedField<std::map<std::string, before::Coded>> coded;
 };
 
+template <bool kHasCodec>
+struct Place {
+  Int store;
+  char shelf;
+};
+template <class T>
+struct Labelled {
+  std::string label;
+  T held;
+};
+
 template <class T>
 struct AnyCodec {
   static void encode(const T& /*value*/, std::string& /*out*/) {}
@@ -235,6 +246,8 @@ struct AnyCodec {
 }  // namespace farheap::runtime
 
 namespace farheap {
+template <>
+struct Codec<runtime::layouts::Place<true>> : FieldCodec<runtime::layouts::Place<true>> {};
 template <>
 struct Codec<runtime::layouts::before::Coded>
     : runtime::layouts::AnyCodec<runtime::layouts::before::Coded> {};
@@ -389,6 +402,39 @@ TEST(LayoutTest, LeavesItsFieldsToACodecButNotWhatTheyPointTo) {
               HasSubstr("Coded through its Codec, and is now"));
 }
 
+TEST(LayoutTest, SeesACodecInAnOptionalOrVariantThatIsStoredPartByPart) {
+  using std::optional;
+  using std::variant;
+  using std::vector;
+  using Plain = Place<false>;
+  using Coded = Place<true>;
+  EXPECT_THAT((difference<Labelled<optional<Plain>>, Labelled<optional<Coded>>>()),
+              EndsWith("through FieldCodec"));
+  EXPECT_NE((difference<Labelled<optional<Coded>>, Labelled<optional<Plain>>>()), "none");
+  EXPECT_NE((difference<Labelled<variant<Int, optional<Plain>>>,
+                        Labelled<variant<Int, optional<Coded>>>>()),
+            "none");
+  EXPECT_NE((difference<Labelled<vector<optional<Plain>>>, Labelled<vector<optional<Coded>>>>()),
+            "none");
+  EXPECT_NE((difference<std::map<Int, Plain>, std::map<Int, Coded>>()), "none");
+  // These are stored as their bytes.
+  EXPECT_EQ((difference<Holder<optional<Plain>>, Holder<optional<Coded>>>()), "none");
+  EXPECT_EQ((difference<Ptr<optional<Plain>>, Ptr<optional<Coded>>>()), "none");
+  EXPECT_EQ((difference<Ptr<vector<optional<Plain>>>, Ptr<vector<optional<Coded>>>>()), "none");
+}
+
+TEST(LayoutTest, AgreesBothWaysWithOneThatHidesACodecInAnOptional) {
+  const RootType now = type_of<Labelled<std::optional<Place<true>>>>();
+  RootType released = now;
+  released.layouts =
+      "struct 8Labelled 0 - 1:label:0 2:held:0\nstandard basic_string 0 - 3\n"
+      "standard optional 0 - 4\n" +
+      std::string(std::is_signed_v<char> ? "int" : "uint") +
+      " - 1 -\nstruct 5Place 8 - 5:store:0 3:shelf:4\nint - 4 -\n\n";
+  EXPECT_EQ(find_difference(released, now, Renaming::kRefused), std::nullopt);
+  EXPECT_EQ(find_difference(now, released, Renaming::kRefused), std::nullopt);
+}
+
 TEST(LayoutTest, KnowsByNameWhatItCannotSeeInto) {
   using std::chrono::milliseconds;
   using std::chrono::seconds;
@@ -456,7 +502,7 @@ float - 4 -
 incomplete N7farheap7runtime7layouts9UndefinedE 0 -
 standard map 0 - 26
 uint - 2 -
-standard pair 0 - 27 28
+standard pair 0 as=26 27 28
 standard basic_string 0 - 15
 codec N7farheap7runtime7layouts6before5CodedE 0 hides 29
 struct N7farheap7runtime7layouts6before5CodedE 0 - 27:name:0 30:items:0

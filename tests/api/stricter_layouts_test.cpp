@@ -79,15 +79,44 @@ class StricterLayouts : public SmallHeapTest {
   }
 };
 
-TEST_F(StricterLayouts, ABitFieldOfALargeStructIsSeenFromTheFirstOpeningOn) {
+TEST_F(StricterLayouts, ABitFieldOfALargeStructWithNoStoredWidthMustBeConfirmed) {
   using Wide = HashMap<int, depot::Page<12>>;
   const std::string released = absl::StrReplaceAll(Wide::type_tag(), {{":12-bit:524288", ""}});
   ASSERT_NE(released, Wide::type_tag());
   Wide(heap().root_space("pages", released)).put(1, {{}, 1000});
-  EXPECT_EQ(heap().root<Wide>("pages").get(1).value().level, 1000);
   const auto narrow =
       tag_with_old_name<HashMap<int, depot::Page<8>>, depot::Page<8>, depot::Page<12>>();
   EXPECT_THROW(heap().root_space("pages", narrow), TypeMismatch);
+  EXPECT_THROW(heap().root<Wide>("pages"), TypeMismatch);
+  confirm_root_type<Wide>(heap(), "pages");
+  EXPECT_EQ(heap().root<Wide>("pages").get(1).value().level, 1000);
+  EXPECT_THROW(heap().root_space("pages", narrow), TypeMismatch);
+}
+
+TEST_F(StricterLayouts, ANumberThatWasStoredUnderAnotherAbiIsRefused) {
+  using Letters = HashMap<int, char>;
+  const std::string foreign = absl::StrReplaceAll(
+      Letters::type_tag(), {{"is signed", "is unsigned"}, {"is unsigned", "is signed"}});
+  heap().root_space("letters", foreign);
+  EXPECT_THROW(heap().root<Letters>("letters"), TypeMismatch);
+  EXPECT_THROW(
+      (migrate_root<Letters, HashMap<int, int>>(heap(), "letters", 1, [](auto&, auto&) {})),
+      TypeMismatch);
+  heap().root_space("letters", foreign);
+
+  // Release 0.7 kept no record, and the first opening makes one.
+  heap().root_space("released", "HashMap<i[4],c[1]>");
+  heap().root<Letters>("released");
+  EXPECT_THROW(heap().root_space("released", foreign), TypeMismatch);
+
+  const auto in_another_format = [](const std::string& tag) {
+    return absl::StrReplaceAll(tag, {{"x87", "binary128"}, {"binary128", "x87"}});
+  };
+  for (const std::string& tag : {type_tag<long double>(), type_tag<std::array<long double, 2>>()}) {
+    heap().root_space("wide", in_another_format(tag));
+    EXPECT_THROW(heap().root_space("wide", tag), TypeMismatch);
+    heap().remove_root("wide");
+  }
 }
 
 TEST_F(StricterLayouts, WideIntegersOpenWhicheverBuildStoredThem) {

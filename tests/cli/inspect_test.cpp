@@ -55,11 +55,27 @@ struct Padded {
   friend bool operator==(const Padded&, const Padded&) = default;
 };
 
+/// With its count, it takes as many bytes as in memory.
+struct Shelf {
+  std::uint32_t store = 0;
+  std::uint16_t aisle = 0;
+  std::uint8_t level = 0;
+};
+
+struct Stock {
+  std::string name;
+  std::optional<Shelf> shelf;
+  std::optional<Place> place;
+};
+
 }  // namespace farheap::testing::inspection
 
 template <>
 struct farheap::Codec<farheap::testing::inspection::Padded>
     : FieldCodec<farheap::testing::inspection::Padded> {};
+template <>
+struct farheap::Codec<farheap::testing::inspection::Shelf>
+    : FieldCodec<farheap::testing::inspection::Shelf> {};
 
 namespace farheap::testing::inspection {
 namespace {
@@ -216,6 +232,27 @@ TEST_F(Inspect, DecodesValuesAndFollowsPointers) {
   customer.story.free();
   heap().flush();
   expect_absent(follow(value["story"]));
+}
+
+TEST_F(Inspect, ACodecInAnOptionalIsSeenOrTheValueIsShownAsBytes) {
+  using Stocks = HashMap<int, Stock>;
+  const Stock stock{"tea", Shelf{1001, 42, 3}, Place{1, 2}};
+  heap().root<Stocks>("stocks").put(1, stock);
+  // Release 0.7 wrote no `as=`.
+  std::string released = Stocks::type_tag();
+  for (std::size_t at = 0; (at = released.find("as=")) != std::string::npos;)
+    released.replace(at, released.find(' ', at) - at, "-");
+  Stocks(heap().root_space("released", released)).put(1, stock);
+  heap().flush();
+
+  const json value = get({"stocks", "1"});
+  EXPECT_EQ(value["shelf"]["$as_fields"],
+            json::parse(R"({"store": 1001, "aisle": 42, "level": 3})"));
+  EXPECT_EQ(value["place"], json::parse(R"({"x": 1, "y": 2})"));
+  EXPECT_TRUE(get({"released", "1"}).contains("$bytes"));
+  heap().root<Stocks>("released");
+  heap().flush();
+  EXPECT_EQ(get({"released", "1"}), value);
 }
 
 TEST_F(Inspect, BytesThatDoNotFitTheirLayoutAreShownAsBytes) {

@@ -8,9 +8,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <type_traits>
 #include <typeinfo>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "farheap/detail/bit_fields.hpp"
@@ -53,13 +55,17 @@ struct Shape {
   /// One for each part of a struct.
   std::vector<std::optional<FieldLocation>> locations = {};
   /// Of an opaque class, if it can be seen: `x` for each byte of a field, and `.` for padding. Of a
-  /// codec that the program wrote: whether it `hides` or `shows` far pointers.
+  /// codec that the program wrote: whether it `hides` or `shows` far pointers. Of a wide float:
+  /// its format.
   std::string details = {};
   /// One for each part of a struct that has bit-fields, if they can be seen.
   std::vector<BitRange> bit_fields = {};
   /// All of them if the enumeration lists them, and otherwise those that the compiler prints.
   std::vector<Enumerator> (*list_enumerators)() = nullptr;
   PrintedValues enumerators = {};
+  /// Of an optional, variant, pair or tuple that is a part of something stored part by part. It is
+  /// then stored so too, through its parts' codecs, even if it is flat. This shape says how.
+  Maker stored_as = nullptr;
 };
 
 inline constexpr std::string_view kHides = "hides";
@@ -67,6 +73,19 @@ inline constexpr std::string_view kShows = "shows";
 
 /// The description, marked so that it can be cut out of a type tag.
 std::string describe(Shape::Maker root);
+/// The same for a number that is a whole key or value, and so has no layout.
+std::string describe_number(const std::type_info& type, std::string_view format);
+
+/// What neither its name nor its size says of a number, and differs between machines or compilers'
+/// flags. Empty for most.
+template <class T>
+constexpr std::string_view format_of_number() {
+  if (std::is_same_v<T, char> || std::is_same_v<T, wchar_t>)
+    return std::is_signed_v<T> ? "signed" : "unsigned";
+  if (std::is_same_v<T, long double> && __LDBL_MANT_DIG__ == 64) return "x87";
+  if (std::is_same_v<T, long double> && __LDBL_MANT_DIG__ == 106) return "double-double";
+  return std::is_same_v<T, long double> && __LDBL_MANT_DIG__ == 113 ? "binary128" : "";
+}
 
 template <class T>
 struct FarTarget {};
@@ -80,6 +99,9 @@ struct FarTarget<SharedField<T>> : std::type_identity<T> {};
 /// `kInFlat` says that the type lies in one that is stored as its bytes, where no `Codec` runs.
 template <class T, bool kInFlat>
 Shape shape_of();
+/// The shape, whether or not the type has a `Codec`.
+template <class T, bool kAsBytes>
+Shape structure_of();
 
 template <class T, bool kInFlat>
 consteval Shape::Maker maker_of() {
@@ -91,8 +113,58 @@ consteval Shape::Maker maker_of() {
   }
 }
 
+/// Whether it may be flat and yet not `CopiedWhole`. It asks nothing of types that are incomplete.
+template <class T>
+inline constexpr bool kIsWrapper = false;
+template <class Value>
+inline constexpr bool kIsWrapper<std::optional<Value>> = true;
+template <class... Alternatives>
+inline constexpr bool kIsWrapper<std::variant<Alternatives...>> = true;
+template <class First, class Second>
+inline constexpr bool kIsWrapper<std::pair<First, Second>> = true;
+template <class... Elements>
+inline constexpr bool kIsWrapper<std::tuple<Elements...>> = true;
+
+template <class T>
+Shape shape_by_parts() {
+  Shape shape = structure_of<T, false>();
+  shape.stored_as = &shape_by_parts<T>;
+  return shape;
+}
+
+/// A flat one is also described as it lies in memory, which is all that release 0.7 compares.
+template <class T>
+Shape shape_of_wrapper_as_part() {
+  Shape shape = shape_of<T, false>();
+  if constexpr (Flat<T>) {
+    shape.stored_as = &shape_by_parts<T>;
+  } else if constexpr (!HasCodec<T>) {
+    shape.stored_as = &shape_of_wrapper_as_part<T>;
+  }
+  return shape;
+}
+
+/// It follows `PartWriter::put`.
+template <class T, bool kInFlat>
+consteval Shape::Maker maker_of_part() {
+  if constexpr (!kInFlat && kIsWrapper<std::remove_cv_t<T>>) {
+    return &shape_of_wrapper_as_part<std::remove_cv_t<T>>;
+  } else {
+    return maker_of<T, kInFlat>();
+  }
+}
+
 template <bool kInFlat, class... Types>
-inline constexpr std::array<Shape::Maker, sizeof...(Types)> kMakers{maker_of<Types, kInFlat>()...};
+inline constexpr std::array<Shape::Maker, sizeof...(Types)> kMakers{
+    maker_of_part<Types, kInFlat>()...};
+
+/// For the whole of a far object. The elements of a `Sequence` are then stored as their bytes.
+template <class T>
+inline constexpr std::array<Shape::Maker, 1> kTargetMaker{maker_of<T, false>()};
+template <class Element>
+  requires kIsWrapper<Element> && Sequence<std::vector<Element>>
+inline constexpr std::array<Shape::Maker, 1> kTargetMaker<std::vector<Element>>{
+    &structure_of<std::vector<Element>, true>};
 
 template <bool kInFlat, class... Types>
 constexpr std::span<const Shape::Maker> makers_of(TypeList<Types...> /*types*/) {
@@ -176,14 +248,16 @@ constexpr Shape::Kind kind_of_number() {
   return std::is_integral_v<T> || std::is_same_v<T, __int128_t> ? kSigned : kFloat;
 }
 
-/// The shape, whether or not the type has a `Codec`.
 template <class T, bool kAsBytes>
 Shape structure_of() {
   using enum Shape::Kind;
   const std::type_info* type = is_unnamed<T>() ? nullptr : &typeid(T*);
   constexpr std::size_t kSize = kAsBytes ? sizeof(T) : 0;
   if constexpr (AnyNumber<T>) {
-    return {kind_of_number<T>(), nullptr, sizeof(T)};
+    Shape shape{kind_of_number<T>(), nullptr, sizeof(T)};
+    if (shape.kind == kFloat && sizeof(T) > sizeof(double))
+      shape.details = std::is_same_v<T, long double> ? format_of_number<T>() : "binary128";
+    return shape;
   } else if constexpr (std::is_pointer_v<T> || std::is_member_pointer_v<T>) {
     return {kAddress, nullptr, sizeof(T)};
   } else if constexpr (ListsEnumerators<T>) {
@@ -198,7 +272,7 @@ Shape structure_of() {
             .enumerators = print_enumerators<T>()};
   } else if constexpr (requires { typename FarTarget<T>::type; }) {
     require_seen_or_vouched_for<std::remove_cv_t<typename FarTarget<T>::type>>();
-    return {kFarPointer, type, 0, kMakers<false, typename FarTarget<T>::type>};
+    return {kFarPointer, type, 0, kTargetMaker<std::remove_cv_t<typename FarTarget<T>::type>>};
   } else if constexpr (kFormOf<T> == Form::kArray) {
     return {kArray, nullptr, Parts<T>::kLength, makers_of<kAsBytes>(PartsOf<T>{})};
   } else if constexpr (kFormOf<T> == Form::kStruct) {

@@ -280,10 +280,9 @@ std::uint64_t Catalog::open_root(std::string_view name, const RootType& type,
   if (!root) return make_root(name, type, initial, first_version(name, type));
   if (is_layout_in_doubt(name, *root, type)) {
     throw TypeMismatch(fmt::format(
-        "root \"{}\" of heap \"{}\" was stored by release 0.2 or earlier, which kept no record of "
+        "root \"{}\" of heap \"{}\" was stored by an early release, which kept no full record of "
         "the fields of {}; if they are as they were then, call farheap::confirm_root_type once, "
-        "and "
-        "otherwise convert it with farheap::migrate_root",
+        "and otherwise convert it with farheap::migrate_root",
         name, heap_.name(), type.spell()));
   }
   admit_root(name, *root, type);
@@ -301,8 +300,10 @@ void Catalog::admit_root(std::string_view name, const Root& root, const RootType
 
 // An empty container has nothing to misread.
 bool Catalog::is_layout_in_doubt(std::string_view name, const Root& root, const RootType& type) {
-  return !type.layouts.empty() && layouts_.read(root.id).first.empty() &&
-         !find_difference(root.type, type, Renaming::kRefused) && type.has_programs_types() &&
+  if (type.layouts.empty() || layouts_.has_reader_admitted(root.id, type)) return false;
+  const RootLayouts::Record record = layouts_.read(root.id);
+  return record.is_too_vague_for(type) &&
+         !record.find_difference(root.type, type, Renaming::kRefused) &&
          (root.type.is_object || !open_container(name, root).empty());
 }
 
@@ -311,7 +312,7 @@ void Catalog::confirm_root_type(std::string_view name, const RootType& type) {
   const std::optional<Root> root = find_root(name);
   if (!root) return;
   // The layout will say what today's codecs do, and not what those did which stored the values.
-  if (layouts_.read(root->id).first.empty()) {
+  if (!heap_.is_published() && layouts_.read(root->id).first.empty()) {
     collector_.record_codecs(root->type.types_with_codecs());
     heap_.save_queued();
   }
@@ -324,7 +325,7 @@ std::uint64_t Catalog::make_root(std::string_view name, const RootType& type,
   const Mirrors::Payment payment = pay_for_root_mirrors(name, type);
   const ObjectId id = type.is_object ? make_object(initial) : ObjectId{heap_.id(), new_id()};
   try {
-    layouts_.write(id.number, {version, type.layouts});
+    layouts_.write(id.number, version, type);
     // No crash may leave the name without its object or its layout.
     if (type.is_object || !type.layouts.empty()) heap_.save_queued();
     roots_.put_first(name, encode_root(id.number, type));

@@ -29,13 +29,15 @@ std::optional<std::uint64_t> Catalog::start_migration(const Migration& migration
   }
   RootLayouts::Record record = layouts_.read(root->id);
   if (record.version >= migration.version) return std::nullopt;
-  const auto difference = record.find_difference(root->type, migration.from, Renaming::kAllowed);
+  auto difference = record.find_difference(root->type, migration.from, Renaming::kAllowed);
+  if (!difference) difference = layouts_.find_abi_difference(root->id, migration.from);
   if (!difference) {
     if (root->type.is_object) return root->id;
     const ObjectSpace container = open_container(migration.name, *root);
     return heap_.space(root->id, migration.name).id();  // Held, for the caller to find it so.
   }
-  if (record.find_difference(root->type, migration.to, Renaming::kAllowed)) {
+  if (record.find_difference(root->type, migration.to, Renaming::kAllowed) ||
+      layouts_.find_abi_difference(root->id, migration.to)) {
     throw TypeMismatch(fmt::format(
         "root \"{}\" of heap \"{}\" does not have the old type of its migration to version {}: {}",
         migration.name, heap_.name(), migration.version, *difference));
@@ -91,7 +93,7 @@ void Catalog::finish_migration(const Migration& migration, std::uint64_t old,
   pause_point("migrate.filled");
   const detail::WholeCall whole;
   const OwnChanges to_the_frozen_root;
-  layouts_.write(successor, {migration.version, migration.to.layouts});
+  layouts_.write(successor, migration.version, migration.to);
   heap_.save_all();
   pause_point("migrate.saved");
   if (heap_.losses() != migration.losses) {

@@ -1,5 +1,7 @@
 #include "runtime/catalog/root_layouts.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <iterator>
 
@@ -22,6 +24,10 @@ std::string layout_key(std::uint64_t root) {
 
 std::string respelt_key(std::uint64_t root) {
   return std::string("respelt").append(reinterpret_cast<const char*>(&root), sizeof root);
+}
+
+std::string abi_key(std::uint64_t root) {
+  return std::string("abi").append(reinterpret_cast<const char*>(&root), sizeof root);
 }
 
 std::string encode_layouts(const RootLayouts::Record& record) {
@@ -62,6 +68,25 @@ std::vector<std::string> RootLayouts::Record::views() const {
   return views;
 }
 
+std::string RootLayouts::Record::fullest_view() const {
+  for (const std::string& view : views()) {
+    for (const std::string& text : split_layouts(view)) {
+      if (Layout(text).says_how_parts_are_stored()) return view;
+    }
+  }
+  return first;
+}
+
+bool RootLayouts::Record::is_too_vague_for(const RootType& wanted) const {
+  if (first.empty()) return wanted.has_programs_types();
+  const auto has_widths = [](const std::string& layouts) {
+    return std::ranges::any_of(split_layouts(layouts), [](const std::string& text) {
+      return Layout(text).has_widths_in_large_structs();
+    });
+  };
+  return first != wanted.layouts && has_widths(wanted.layouts) && !has_widths(first + later);
+}
+
 std::optional<std::string> RootLayouts::Record::find_difference(RootType stored,
                                                                 const RootType& wanted,
                                                                 Renaming renaming) const {
@@ -85,6 +110,30 @@ RootLayouts::Record RootLayouts::read(std::uint64_t root) const {
 void RootLayouts::write(std::uint64_t root, const Record& record) const {
   if (record.version == 0 && record.first.empty()) return;
   settings_.put_first(layout_key(root), encode_layouts(record));
+}
+
+void RootLayouts::write(std::uint64_t root, std::uint64_t version, const RootType& type) const {
+  write(root, {version, type.layouts});
+  note_abi(root, type);
+}
+
+void RootLayouts::note_abi(std::uint64_t root, const RootType& type) const try {
+  if (type.number_formats.empty() || unwrap(settings_).heap().is_published()) return;
+  const std::string key = abi_key(root);
+  if (is_in_lost_shard(unwrap(settings_), key) || settings_.read(key)) return;
+  put_first_unpaid(unwrap(settings_), key, type.number_formats);
+} catch (const DataLost&) {  // NOLINT(bugprone-empty-catch): the sound keys must stay in use.
+}
+
+std::optional<std::string> RootLayouts::find_abi_difference(std::uint64_t root,
+                                                            const RootType& wanted) const try {
+  if (wanted.number_formats.empty()) return std::nullopt;
+  const ReadPin stored = settings_.read(abi_key(root));
+  if (!stored || stored.bytes() == wanted.number_formats) return std::nullopt;
+  return fmt::format("it was stored under an ABI where {}here {}", stored.bytes(),
+                     wanted.number_formats.substr(0, wanted.number_formats.rfind(';')));
+} catch (const DataLost&) {
+  return std::nullopt;
 }
 
 void RootLayouts::rewrite(std::uint64_t root) const { unwrap(settings_).rewrite(layout_key(root)); }
@@ -132,6 +181,7 @@ void RootLayouts::erase(std::uint64_t root) const {
     const ErrorsUnheard by_the_caller;
     settings_.erase_last(respelt_key(root));
     settings_.erase_last(layout_key(root));
+    settings_.erase_last(abi_key(root));
     key_stamps_.erase(root);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // IDs are never used again, so the record only takes up space.
@@ -140,15 +190,26 @@ void RootLayouts::erase(std::uint64_t root) const {
 
 std::optional<std::string> RootLayouts::admit(std::uint64_t root, const RootType& stored,
                                               const RootType& wanted) const {
-  if (wanted.layouts.empty()) return find_difference(stored, wanted, Renaming::kRefused);
-  Record record = read(root);
+  Record record = wanted.layouts.empty() ? Record{} : read(root);
   if (auto found = record.find_difference(stored, wanted, Renaming::kRefused)) return found;
-  if (std::ranges::count(record.views(), wanted.layouts) != 0) return std::nullopt;
-  if (unwrap(settings_).heap().is_published()) return std::nullopt;
+  if (auto found = find_abi_difference(root, wanted)) return found;
+  note_abi(root, wanted);
+  if (wanted.layouts.empty() || std::ranges::count(record.views(), wanted.layouts) != 0)
+    return std::nullopt;
+  if (unwrap(settings_).heap().is_published()) {
+    const std::lock_guard lock(readers_views_mutex_);
+    readers_views_.emplace(root, wanted.layouts);
+    return std::nullopt;
+  }
   (record.first.empty() ? record.first : record.later) += wanted.layouts;
   // A full pool must still be read, and its values can still be overwritten under this layout.
   put_first_unpaid(unwrap(settings_), layout_key(root), encode_layouts(record));
   return std::nullopt;
+}
+
+bool RootLayouts::has_reader_admitted(std::uint64_t root, const RootType& wanted) const {
+  const std::lock_guard lock(readers_views_mutex_);
+  return readers_views_.contains({root, wanted.layouts});
 }
 
 }  // namespace farheap::runtime

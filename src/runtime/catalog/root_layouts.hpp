@@ -5,8 +5,11 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "farheap/object_space.hpp"
@@ -31,6 +34,10 @@ class RootLayouts {
     static Record decode(std::string_view bytes);
 
     std::vector<std::string> views() const;
+    /// The first that says how its parts are stored, or else the first of all.
+    std::string fullest_view() const;
+    /// Whether `wanted` could agree with it, and yet have other fields than were stored.
+    bool is_too_vague_for(const RootType& wanted) const;
     /// Compares `wanted` with `stored` under each view.
     std::optional<std::string> find_difference(RootType stored, const RootType& wanted,
                                                Renaming renaming) const;
@@ -42,6 +49,8 @@ class RootLayouts {
   /// Each takes the ID of the root's container or object.
   Record read(std::uint64_t root) const;
   void write(std::uint64_t root, const Record& record) const;
+  /// For a root that is new.
+  void write(std::uint64_t root, std::uint64_t version, const RootType& type) const;
   /// As `Space::rewrite`.
   void rewrite(std::uint64_t root) const;
   /// How far a map is through what farheap/detail/stray_keys.hpp describes.
@@ -63,15 +72,23 @@ class RootLayouts {
   /// With its key stamp. It throws no `Error`.
   void erase(std::uint64_t root) const;
 
+  /// Says why this program would misread the numbers in the root's name, if the record shows that.
+  std::optional<std::string> find_abi_difference(std::uint64_t root, const RootType& wanted) const;
   /// Says why the root cannot be opened as `wanted`. If it can, that layout is remembered.
   /// Throws `DataLost` if that takes a record which is lost with all its mirrors.
   std::optional<std::string> admit(std::uint64_t root, const RootType& stored,
                                    const RootType& wanted) const;
+  /// Whether `admit` has passed it in a published heap, where no record can say so.
+  bool has_reader_admitted(std::uint64_t root, const RootType& wanted) const;
 
  private:
+  void note_abi(std::uint64_t root, const RootType& type) const;
+
   const ObjectSpace settings_;
   const Mirrors& mirrors_;
   const KeyStamps key_stamps_;
+  mutable std::mutex readers_views_mutex_;
+  mutable std::set<std::pair<std::uint64_t, std::string>> readers_views_;
 };
 
 }  // namespace farheap::runtime

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/demangled.hpp"
 #include "farheap/errors.hpp"
@@ -23,6 +24,9 @@ constexpr std::array<std::string_view, 15> kKindNames{
     "bool",    "int",    "uint",     "float",  "address",    "enum",  "array", "standard",
     "pointer", "struct", "nameless", "opaque", "incomplete", "codec", "parts"};
 static_assert(kKindNames.size() == static_cast<std::size_t>(Shape::Kind::kFieldCodec) + 1);
+
+// It goes among the details of a standard type, where release 0.7 has none, and so compares none.
+constexpr std::string_view kStoredAs = "as=";
 
 std::string name_of_shape(const Shape& shape) {
   if (shape.pointer_type == nullptr) return {};
@@ -98,6 +102,8 @@ Layout::Type parse_layout_line(const std::string& line) {
   const auto unless_dash = [](const std::string& cell) { return cell == "-" ? "" : cell; };
   Layout::Type type{static_cast<Layout::Kind>(kind - kKindNames.begin()), unless_dash(cells[1]),
                     parse_layout_number(cells[2]), unless_dash(cells[3])};
+  if (type.kind == Layout::Kind::kStandard && type.details.starts_with(kStoredAs))
+    type.stored_as = parse_layout_number(std::exchange(type.details, "").substr(kStoredAs.size()));
   for (std::size_t i = kFixedCells; i < cells.size(); ++i) {
     const std::vector<std::string> pieces = absl::StrSplit(cells[i], ':');
     check_readable(pieces.size() == 1 || pieces.size() == 3);
@@ -119,6 +125,11 @@ bool may_be_plain_pointer(const Layout::Type& type) {
 
 Layout::Layout(Shape::Maker root) {
   std::vector<Shape::Maker> makers{root};
+  const auto row_of = [&](Shape::Maker maker) {
+    const auto row = static_cast<std::size_t>(std::ranges::find(makers, maker) - makers.begin());
+    if (row == makers.size()) makers.push_back(maker);
+    return row;
+  };
   while (types_.size() < makers.size()) {
     const Shape shape = makers[types_.size()]();
     Type type{shape.kind, name_of_shape(shape), shape.size, shape.details};
@@ -126,9 +137,7 @@ Layout::Layout(Shape::Maker root) {
     if (shape.list_enumerators != nullptr)
       type.details = list_enumerators(shape.list_enumerators());
     for (std::size_t i = 0; i < shape.parts.size(); ++i) {
-      const auto index = std::ranges::find(makers, shape.parts[i]) - makers.begin();
-      Part& part = type.parts.emplace_back(Part{static_cast<std::size_t>(index)});
-      if (part.type == makers.size()) makers.push_back(shape.parts[i]);
+      Part& part = type.parts.emplace_back(Part{row_of(shape.parts[i])});
       if (i < shape.bit_fields.size() && shape.bit_fields[i].width != 0) {
         part.name = fmt::format("{}-bit", shape.bit_fields[i].width);
         part.offset = shape.bit_fields[i].first;
@@ -137,6 +146,7 @@ Layout::Layout(Shape::Maker root) {
       part.name = last_identifier(shape.locations[i]->text);
       part.offset = shape.size == 0 ? 0 : shape.locations[i]->offset;
     }
+    if (shape.stored_as != nullptr) type.stored_as = row_of(shape.stored_as);
     types_.push_back(std::move(type));
   }
 }
@@ -149,6 +159,7 @@ Layout::Layout(std::string_view text) {
   check_readable(!types_.empty());
   for (const Type& type : types_) {
     for (const Part& part : type.parts) check_readable(part.type < types_.size());
+    check_readable(type.stored_as.value_or(0) < types_.size());
   }
 }
 
@@ -170,6 +181,18 @@ bool Layout::holds(std::size_t start, FunctionRef<bool(const Type&)> test) const
 bool Layout::has_owning_fields() const {
   return holds(
       0, [](const Type& type) { return type.kind == Kind::kFarPointer && type.name != "Ptr"; });
+}
+
+bool Layout::says_how_parts_are_stored() const {
+  return std::ranges::any_of(types_, [](const Type& type) { return type.stored_as.has_value(); });
+}
+
+bool Layout::has_widths_in_large_structs() const {
+  constexpr std::size_t kLargeStructBytes = std::size_t{32} << 10;
+  const auto has_width = [](const Part& part) { return part.name.ends_with("-bit"); };
+  return std::ranges::any_of(types_, [&](const Type& type) {
+    return type.size > kLargeStructBytes && std::ranges::any_of(type.parts, has_width);
+  });
 }
 
 bool Layout::has_programs_types() const {
@@ -215,8 +238,10 @@ std::string Layout::text() const {
   const auto or_dash = [](const std::string& cell) { return cell.empty() ? "-" : cell; };
   std::string text;
   for (const Type& type : types_) {
+    const std::string details =
+        type.stored_as ? fmt::format("{}{}", kStoredAs, *type.stored_as) : type.details;
     text += fmt::format("{} {} {} {}", kKindNames.at(static_cast<std::size_t>(type.kind)),
-                        or_dash(type.name), type.size, or_dash(type.details));
+                        or_dash(type.name), type.size, or_dash(details));
     for (const Part& part : type.parts) {
       text += fmt::format(" {}", part.type);
       if (!part.name.empty()) text += fmt::format(":{}:{}", part.name, part.offset);

@@ -35,6 +35,8 @@ class Layout {
     /// As `Shape::details`, or enumerators as in `kRed=0,kGreen=1`. Empty if not seen.
     std::string details;
     std::vector<Part> parts;
+    /// As `Shape::stored_as`, and it may be this type itself. Releases up to 0.7 did not say.
+    std::optional<std::size_t> stored_as;
   };
 
   explicit Layout(detail::Shape::Maker root);
@@ -44,6 +46,10 @@ class Layout {
   std::string text() const;
   /// Whether the root holds any itself, and not only behind a `Ptr`.
   bool has_owning_fields() const;
+  /// Whether any type says what it is `stored_as`.
+  bool says_how_parts_are_stored() const;
+  /// Whether it gives the width of any bit-field in a struct of over 32 KiB, as 0.5 never did.
+  bool has_widths_in_large_structs() const;
   /// As those of `RootType`.
   bool has_programs_types() const;
   bool has_plain_pointers() const;

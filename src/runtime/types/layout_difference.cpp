@@ -24,6 +24,9 @@ class LayoutComparison {
 
   /// `path` leads from the root's type to these two.
   Difference compare(std::size_t stored, std::size_t wanted, const std::string& path) {
+    const std::optional<std::size_t> was_as = stored_[stored].stored_as;
+    const std::optional<std::size_t> is_as = wanted_[wanted].stored_as;
+    if (was_as && is_as) std::tie(stored, wanted) = std::tuple(*was_as, *is_as);
     if (!visited_.emplace(stored, wanted, false).second) return std::nullopt;
     const Type& old = stored_[stored];
     const Type& now = wanted_[wanted];
@@ -39,6 +42,8 @@ class LayoutComparison {
     if (old.size != now.size) return differs(path, storage_of(old), storage_of(now));
     if (old.kind == Kind::kFieldCodec) return std::nullopt;
     if (!old.details.empty() && !now.details.empty() && old.details != now.details) {
+      if (old.kind == Kind::kFloat)
+        return differs(path, "a float of format " + old.details, "one of format " + now.details);
       return differs(path, "laid out as " + old.details,
                      "laid out as " + now.details + " (a dot is a byte of padding)");
     }

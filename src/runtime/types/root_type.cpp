@@ -16,6 +16,8 @@ namespace {
 // In a tag, these enclose each layout.
 constexpr char kLayoutStart = '\x02';
 constexpr char kLayoutEnd = '\x03';
+// And this one, with the same end, the format of a number.
+constexpr char kFormatStart = '\x04';
 
 // Replaces each mangled name in a root's name, where they stand between brackets and commas.
 template <class Replace>
@@ -56,12 +58,16 @@ std::optional<std::string> find_layout_difference(const RootType& stored, const 
 
 RootType RootType::from_tag(std::string_view tag, bool is_object) {
   RootType type{is_object};
-  bool in_layout = false;
+  std::string* text = &type.name;
   for (const char c : tag) {
-    if (c == kLayoutStart || c == kLayoutEnd) {
-      in_layout = c == kLayoutStart;
+    if (c == kLayoutStart) {
+      text = &type.layouts;
+    } else if (c == kFormatStart) {
+      text = &type.number_formats;
+    } else if (c == kLayoutEnd) {
+      text = &type.name;
     } else {
-      (in_layout ? type.layouts : type.name) += c;
+      *text += c;
     }
   }
   return type;
@@ -118,6 +124,11 @@ std::optional<std::string> find_difference(const RootType& stored, const RootTyp
 }
 
 }  // namespace farheap::runtime
+
+std::string farheap::detail::describe_number(const std::type_info& type, std::string_view format) {
+  return fmt::format("{}{} is {}; {}", runtime::kFormatStart, demangled(type.name()), format,
+                     runtime::kLayoutEnd);
+}
 
 std::string farheap::detail::describe(Shape::Maker root) {
   return fmt::format("{}{}\n{}", runtime::kLayoutStart, runtime::Layout(root).text(),

@@ -37,6 +37,8 @@ struct RootType {
   /// The text of each, and a blank line. Empty if it holds only numbers and strings, or if it was
   /// stored by a library that kept no layouts.
   std::string layouts;
+  /// Of the numbers in the name whose format depends on the ABI, as in `char is signed; `.
+  std::string number_formats;
 };
 
 /// Whether two `RootType::name`s are those of one type.
