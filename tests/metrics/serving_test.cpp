@@ -233,11 +233,12 @@ TEST_F(ServingTest, ScrapesMayOverlapEvictionAndClosing) {
 
 TEST_F(ServingTest, ABadAddressIsRefusedBeforeTheHeapIsTakenOver) {
   Heap owner = Heap::open("test", options());
-  for (const std::string& address :
-       Words{"nonsense", "127.0.0.1:0", pool().address(NodeKind::kServer, 0)})
+  for (const std::string& address : Words{"nonsense", "127.0.0.1:0"})
     EXPECT_THROW(Heap::open("test", {.take_over = true, .metrics_listen = address}),
                  InvalidArgument)
         << address;
+  EXPECT_THROW(Heap::open("test", {.metrics_listen = pool().address(NodeKind::kServer, 0)}),
+               InvalidArgument);
   owner.root<Counts>("map").put(1, 1);
   owner.close();
 }
@@ -259,6 +260,26 @@ TEST_F(ServingTest, AHandoverTakesThePortOnceTheLastOwnerHasLeftIt) {
     ASSERT_LT(Clock::now(), deadline);
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
+  EXPECT_EQ(value(scrape(), "program_budget_bytes"), 64 * kMiB);
+}
+
+TEST_F(ServingTest, ATakeOverOpensWhileTheLastOwnerHasThePort) {
+  const Heap last_owner = Heap::open("test");
+  const transport::Endpoint endpoint = transport::Endpoint::parse(port.address());
+  const FileDescriptor last_owners_port = transport::open_socket(endpoint, SOCK_STREAM);
+  transport::set_option(last_owners_port, SOL_SOCKET, SO_REUSEADDR, 1);
+  transport::bind_socket(last_owners_port, endpoint);
+  ASSERT_EQ(listen(last_owners_port.get(), 1), 0);
+
+  HeapOptions taking = options();
+  taking.take_over = true;
+  EXPECT_NO_THROW(Heap::open("test", taking));
+}
+
+TEST_F(ServingTest, AVersionIsServedAfterASecondOpeningOfItHasClosed) {
+  Heap::open("draft").publish("test");
+  const Heap heap = Heap::open_published("test", options());
+  Heap::open_published("test", options(32 * kMiB)).close();
   EXPECT_EQ(value(scrape(), "program_budget_bytes"), 64 * kMiB);
 }
 

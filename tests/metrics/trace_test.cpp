@@ -103,6 +103,15 @@ TEST_F(TraceTest, CountsThePagesOfAScan) {
   EXPECT_THAT(trace.containers(), ElementsAre(FieldsAre("map", Gt(0), 0, _)));
 }
 
+TEST_F(TraceTest, CountsTheRoundTripsOfSizeAndEmpty) {
+  const Numbers map = far_map("map");
+  const Trace trace;
+  EXPECT_EQ(map.size(), 20U);
+  EXPECT_FALSE(map.empty());
+  EXPECT_THAT(trace.containers(),
+              ElementsAre(FieldsAre("map", 2, 0, Gt(std::chrono::nanoseconds(0)))));
+}
+
 TEST_F(TraceTest, SumsTheContainersAfterItsFirst64) {
   std::vector<Numbers> maps;
   maps.reserve(70);

@@ -13,9 +13,12 @@
 //
 // If a rebuild meets a lost node, what lies beyond is unknown. The elements before it can still be
 // read and overwritten. The rebuild is made again once a lost shard has returned.
+//
+// A reader of a published heap rebuilds in its own memory, and leaves strays where they are.
 #include "farheap/detail/linked_nodes.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <array>
@@ -148,20 +151,22 @@ class Ring final : public LinkedNodes, public SharedState {
   explicit Ring(const ObjectSpace& space)
       : SharedState(space),
         checkpoint_(unwrap(space).unowned_handle(), sizeof(ListSummary)),
-        rebuild_(unwrap(space).unowned_handle(), checkpoint_, [this] { follow_links(); }) {}
+        rebuild_(unwrap(space).unowned_handle(), checkpoint_,
+                 [this] { only_reads() ? follow_links_to_read() : follow_links(); }) {}
 
   void recover() {
     checkpoint_.recover([&](Checkpoint::State state, std::string_view summary) {
       if (state == Checkpoint::State::kExact) summary_ = Stored<ListSummary>::load(summary);
       if (state == Checkpoint::State::kNew) {
+        if (only_reads()) return rebuild_.run();
         space().put(bytes_of(kEnd), bytes_of(Links{}));
         may_have_old_remains_ = false;
       } else if (state == Checkpoint::State::kStale) {
         return rebuild_.run();
       } else if (const std::optional<std::uint64_t> count = count_unless_lost()) {
         // The two are the end and the summary.
-        if (*count != summary_.size + 2) return rebuild_.run();
-        may_have_old_remains_ = false;
+        may_have_old_remains_ = *count != summary_.size + 2;
+        if (may_have_old_remains_ && !only_reads()) return rebuild_.run();
       }
       size_ = summary_.size;
       linked_ = summary_;
@@ -184,8 +189,9 @@ class Ring final : public LinkedNodes, public SharedState {
   }
   Id neighbour(Id id, Side side, Access access) const override {
     if (id == kEnd && side == Side::kPrevious) require_whole();
+    if (lacks_end_) return kEnd;
     ReadPin node = pin(id, access);
-    const Id found = links_of(node.bytes()).on(side);
+    const Id found = link(id, node, side);
     const std::size_t bytes = node.bytes().size();
     node.reset();
     look_ahead(found, bytes, access);
@@ -203,12 +209,13 @@ class Ring final : public LinkedNodes, public SharedState {
       const ReadPin node = try_pin(id);
       if (!node) {
         missing = id;
-      } else if (links_of(node.bytes()).on(opposite(side)) == kEnd) {
+      } else if (link(id, node, opposite(side)) == kEnd) {
         return take(node.bytes().substr(sizeof(Links)));
       }
     }
   }
   void walk(FunctionRef<bool(Id, std::string_view)> visit) override {
+    if (lacks_end_) return;
     Cursor cursor{kEnd};
     with_cursors([&] { cursors_.push_back(&cursor); });
     const absl::Cleanup leave = [&] { with_cursors([&] { std::erase(cursors_, &cursor); }); };
@@ -227,6 +234,7 @@ class Ring final : public LinkedNodes, public SharedState {
     return node && node.bytes().substr(sizeof(Links)) == value;
   }
   void walk_past_losses(FunctionRef<void(Id, std::string_view)> visit) override {
+    if (lacks_end_) return;
     const auto read = [this](Id id) { return copy_unless_lost(id); };
     const auto known_ids = [this](std::string_view end) -> std::optional<PushedIds> {
       if (!rebuild_.is_complete()) return pushed_ids_of(end);
@@ -345,6 +353,15 @@ class Ring final : public LinkedNodes, public SharedState {
  private:
   /// Where a walk stands. Erasing that node moves it on, under the node's write pin.
   using Cursor = std::atomic<Id>;
+
+  bool only_reads() const { return unwrap(space()).heap().is_published(); }
+  Id link(Id id, const ReadPin& node, Side side) const {
+    if (side == Side::kPrevious && has_mended_links_) [[unlikely]] {
+      const std::lock_guard lock(mended_lock_);
+      if (const auto found = mended_.find(id); found != mended_.end()) return found->second;
+    }
+    return links_of(node.bytes()).on(side);
+  }
 
   void with_cursors(FunctionRef<void()> use) {
     const std::lock_guard lock(cursors_lock_);
@@ -591,6 +608,25 @@ class Ring final : public LinkedNodes, public SharedState {
     size_ = summary_.size;
   }
 
+  void follow_links_to_read() {
+    lacks_end_ = !space().read(bytes_of(kEnd));
+    if (lacks_end_) return;
+    summary_ = {};
+    if (const auto stored = stored_ids_of(pin(kEnd, Access::kNormal).bytes()))
+      summary_.end_ids = stored->used;
+    Id id = kEnd;
+    do {
+      const Id previous = std::exchange(id, neighbour(id, Side::kNext, Access::kOnce));
+      if (links_of(pin(id, Access::kOnce).bytes()).previous != previous) {
+        const std::lock_guard lock(mended_lock_);
+        mended_[id] = previous;
+        has_mended_links_ = true;
+      }
+      if (id != kEnd) summary_.add(id);
+    } while (id != kEnd);
+    size_ = summary_.size;
+  }
+
   /// Each unfinished `clear` shares it.
   const std::shared_ptr<const std::uint64_t> owner_ =
       std::make_shared<std::uint64_t>(containers::new_owner_id());
@@ -616,6 +652,12 @@ class Ring final : public LinkedNodes, public SharedState {
   SpinLock linked_lock_;
   SpinLock cursors_lock_;
   std::vector<Cursor*> cursors_;
+  /// The rest is a reader's. A list that no owner has opened has no end node.
+  std::atomic<bool> lacks_end_{false};
+  std::atomic<bool> has_mended_links_{false};
+  mutable SpinLock mended_lock_;
+  /// The back links that are not as they are stored.
+  absl::flat_hash_map<Id, Id> mended_;
 };
 
 }  // namespace

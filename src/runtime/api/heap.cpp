@@ -25,6 +25,7 @@
 #include "runtime/api/process_heaps.hpp"
 #include "runtime/api/reading.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/dropped_writes.hpp"
@@ -109,14 +110,25 @@ class FlushWork final : public detail::WorkFor<void> {
   bool was_fenced_ = false;
 };
 
+// All but the objects of a published heap, which may have to serve another opening's pointers.
+void end_reading(OpenHeap& heap) {
+  heap.for_each_space([](runtime::Space& space) {
+    if (space.id() >= runtime::kFixedContainers) space.begin_ending();
+  });
+  core_of(heap).meters().stop_serving();
+  heap.catalog().lender()->end();
+}
+
 void end(const std::shared_ptr<OpenHeap>& heap, CoreHeap::Ending ending) {
-  runtime::unregister_objects(heap->catalog().objects());
-  const absl::Cleanup unlist = [&] {
-    runtime::unlist_open_heap(core_of(*heap));
-    runtime::release_closed_heap(core_of(*heap).shared());
-  };
-  core_of(*heap).close(ending);
-  if (runtime::TemporaryLender* const lender = heap->catalog().lender()) lender->end();
+  // After `unregister_objects`, another thread may end one that is kept.
+  if (heap->is_published()) end_reading(*heap);
+  for (const auto& ended : runtime::unregister_objects(heap->catalog().objects())) {
+    const absl::Cleanup unlist = [&] {
+      runtime::unlist_open_heap(core_of(*ended));
+      runtime::release_closed_heap(core_of(*ended).shared());
+    };
+    core_of(*ended).close(ending);
+  }
 }
 
 std::shared_ptr<OpenHeap> share(const std::shared_ptr<OpenHeap>& of_handle) {
@@ -380,7 +392,7 @@ void Heap::close() {
   if (!closed) return;
   runtime::DroppedWrites::await({.heap = closed.get()});
   const auto alone = lock_to_end(*closed);
-  if (closed->is_closed()) return;
+  if (closed->is_closed() || share(heap_) != closed) return;
   if (core_of(*heap_).is_unusable() || closed->is_published())
     return end(take(), CoreHeap::Ending::kKeep);
   runtime::Caller::current().check_may_flush();

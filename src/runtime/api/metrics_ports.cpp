@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 #include <utility>
 
 #include "base/fork.hpp"
@@ -28,7 +29,8 @@ class ServedHeaps {
 
   void add(CoreHeap& heap) {
     const std::lock_guard lock(mutex_);
-    heaps_.remove_if([&](const HeapSeries& other) { return other.heap().id() == heap.id(); });
+    if (!heap.is_published())
+      heaps_.remove_if([&](const HeapSeries& other) { return other.heap().id() == heap.id(); });
     heaps_.emplace_back(heap);
   }
   void remove(const CoreHeap* heap) {
@@ -41,7 +43,10 @@ class ServedHeaps {
  private:
   std::string scrape() {
     MetricFamilies families;
-    for (const std::lock_guard lock(mutex_); HeapSeries & series : heaps_) series.add_to(families);
+    std::set<protocol::HeapId> shown;  // A version may be open twice, and has one set of series.
+    for (const std::lock_guard lock(mutex_); HeapSeries & series : heaps_) {
+      if (shown.insert(series.heap().id()).second) series.add_to(families);
+    }
     std::string page;
     for (const auto& [name, lines] : families) page += lines;
     return page;
@@ -91,8 +96,9 @@ std::shared_ptr<MetricsPort> open_metrics_port(const HeapOptions& options) {
   const transport::Endpoint endpoint = transport::Endpoint::parse(options.metrics_listen);
   if (endpoint.port() == 0) throw InvalidArgument("metrics_listen needs a port other than zero");
   // The owner that is asked to leave may have the same settings, and the same machine.
-  return make_shared_in_process<MetricsPort>(
-      endpoint, options.ask_for_handover ? IfInUse::kWait : IfInUse::kThrow);
+  const bool replaces_owner = options.ask_for_handover || options.take_over;
+  return make_shared_in_process<MetricsPort>(endpoint,
+                                             replaces_owner ? IfInUse::kWait : IfInUse::kThrow);
 }
 
 void serve_metrics(std::shared_ptr<MetricsPort> port, CoreHeap& heap) {

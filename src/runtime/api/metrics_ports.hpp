@@ -15,7 +15,7 @@ class MetricsPort;
 
 /// Null if they have no address. Throws `InvalidArgument` if it cannot listen there.
 std::shared_ptr<MetricsPort> open_metrics_port(const HeapOptions& options);
-/// Until the heap closes, or is opened again. The heap keeps the share.
+/// Until the heap closes, or another owner opens it. The heap keeps the share.
 void serve_metrics(std::shared_ptr<MetricsPort> port, CoreHeap& heap);
 
 }  // namespace farheap::runtime

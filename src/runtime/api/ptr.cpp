@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <iterator>
 #include <memory>
 #include <mutex>
 #include <utility>
@@ -16,7 +17,9 @@
 #include "farheap/errors.hpp"
 #include "runtime/api/heap_leases.hpp"
 #include "runtime/api/open_heaps.hpp"
+#include "runtime/api/reading.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/heap/core_heap.hpp"
 #include "runtime/interface/caller.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -27,7 +30,10 @@ namespace {
 // A child keeps its parent's entries, whose spaces throw `Forked`.
 struct Registry {
   std::mutex mutex;
-  absl::flat_hash_map<std::uint64_t, std::vector<runtime::Space*>> heaps;  // The latest last.
+  /// Pointers lead to the last of each.
+  absl::flat_hash_map<std::uint64_t, std::vector<runtime::Space*>> heaps;
+  /// The published heaps that the program has closed, but that reads by pointer may be in.
+  absl::flat_hash_map<const runtime::Space*, std::shared_ptr<runtime::OpenHeap>> kept;
 };
 
 Registry& registry() {
@@ -111,6 +117,27 @@ Remembered find_heap(std::uint64_t heap) {
   return look_up(id).read_numbered(id.number, access);
 }
 
+// These two need the registry's lock.
+void erase_entries(const runtime::Space& objects) {
+  for (const auto& entry : ids_of(objects).entries()) {
+    std::erase(registry().heaps[entry.heap], &objects);
+    if (registry().heaps[entry.heap].empty()) registry().heaps.erase(entry.heap);
+  }
+  ++generation;
+}
+
+// This process's openings of the same published version, among which is `objects` if it is listed.
+std::vector<runtime::Space*> readers_of(const runtime::Space& objects) {
+  std::vector<runtime::Space*> readers;
+  const auto found = registry().heaps.find(ids_of(objects).latest().heap);
+  if (!objects.heap().is_published() || found == registry().heaps.end()) return readers;
+  std::ranges::copy_if(found->second, std::back_inserter(readers), [&](runtime::Space* other) {
+    return other->heap().is_published() && other->heap().id() == objects.heap().id() &&
+           !runtime::core_of(other->heap()).is_inherited();
+  });
+  return readers;
+}
+
 }  // namespace
 
 void runtime::register_objects(Space& objects) {
@@ -127,18 +154,43 @@ void runtime::register_objects(Space& objects) {
         "process can have only one of them open; close the other first",
         objects.heap().name(), other->heap().name()));
   }
-  for (const auto& entry : entries) registry().heaps[entry.heap].push_back(&objects);
+  const std::vector<Space*> readers = readers_of(objects);
+  for (const auto& entry : entries) {
+    std::vector<Space*>& openings = registry().heaps[entry.heap];
+    const bool stays = !readers.empty() && openings.back() == readers.back();
+    openings.insert(openings.end() - (stays ? 1 : 0), &objects);
+  }
   ++generation;
 }
 
-void runtime::unregister_objects(const Space& objects) {
+std::vector<std::shared_ptr<runtime::OpenHeap>> runtime::unregister_objects(Space& objects) {
   const NoFork no_fork;
   const std::lock_guard lock(registry().mutex);
-  for (const auto& entry : ids_of(objects).entries()) {
-    std::erase(registry().heaps[entry.heap], &objects);
-    if (registry().heaps[entry.heap].empty()) registry().heaps.erase(entry.heap);
+  const std::vector<Space*> readers = readers_of(objects);
+  auto& kept = registry().kept;
+  const auto heir = std::find_if(readers.rbegin(), readers.rend(), [&](const Space* other) {
+    return other != &objects && !kept.contains(other);
+  });
+  std::vector<std::shared_ptr<OpenHeap>> ending;
+  if (heir != readers.rend() && readers.back() == &objects) {
+    kept.emplace(&objects, objects.heap().shared_from_this());
+  } else {
+    erase_entries(objects);
+    ending.push_back(objects.heap().shared_from_this());
   }
-  ++generation;
+  if (heir == readers.rend()) {
+    for (const Space* other : readers) {
+      if (!kept.contains(other)) continue;
+      erase_entries(*other);
+      ending.push_back(kept.extract(other).mapped());
+    }
+  } else if (kept.contains(readers.back()) &&
+             !read_alike(readers.back()->heap(), (*heir)->heap())) {
+    std::vector<Space*>& openings = registry().heaps[ids_of(objects).latest().heap];
+    std::iter_swap(std::ranges::find(openings, *heir), openings.rbegin());
+    ++generation;
+  }
+  return ending;
 }
 
 std::vector<std::uint64_t> runtime::registered_heaps() {

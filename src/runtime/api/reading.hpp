@@ -2,9 +2,11 @@
 // next version, and a *scratch* heap for temporaries. Thread-safe.
 //
 // The scratch heap is made when it is first needed. It has an unfinished name, so the pool removes
-// it if this process ends or falls silent.
+// it if this process ends or falls silent. After a pause, the news of that may not have been read
+// yet.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "farheap/heap.hpp"
@@ -13,15 +15,12 @@
 
 namespace farheap::runtime {
 
+class OpenHeap;
+
 class Reading final : public TemporaryLender {
  public:
-  explicit Reading(const HeapOptions& options)
-      : options_{.pool = options.pool,
-                 .key_file = options.key_file,
-                 .timeout = options.timeout,
-                 .runtime = options.runtime,
-                 .metrics_listen = options.metrics_listen,
-                 .scratch_key_file = options.scratch_key_file} {}
+  /// Later openings use the same pool and key files, whatever the folder and environment are then.
+  explicit Reading(const HeapOptions& options);
 
   const HeapOptions& options() const { return options_; }
   ObjectSpace lend_temporary() override;
@@ -29,13 +28,20 @@ class Reading final : public TemporaryLender {
   void end() noexcept override;
 
  private:
+  class Pauses;
+
   Heap make_scratch() const;
+  void confirm_scratch();
   void destroy_scratch() noexcept;
 
-  const HeapOptions options_;
+  HeapOptions options_;
   Mutex mutex_;
   std::optional<Heap> scratch_;
+  std::shared_ptr<Pauses> pauses_;
   bool has_ended_ = false;
 };
+
+/// Whether two published heaps have the same key, runtime and timeout.
+bool read_alike(const OpenHeap& one, const OpenHeap& other);
 
 }  // namespace farheap::runtime

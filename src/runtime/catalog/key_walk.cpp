@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/traces.hpp"
 
 namespace farheap::runtime {
 
@@ -29,6 +30,7 @@ std::span<const KeyWalk::Key> KeyWalk::next_page() {
   FARHEAP_CHECK(asked_.has_value());
   space_.check_open();
   try {
+    const TracedWait traced(space_, 1);
     page_ = asked_->take();
   } catch (...) {
     ask();

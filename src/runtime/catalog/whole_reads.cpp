@@ -6,6 +6,7 @@
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/pending.hpp"
 #include "runtime/interface/space.hpp"
+#include "runtime/interface/traces.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -87,7 +88,10 @@ void WholeRead::scan_shard(protocol::ShardIndex shard, std::uint64_t from_hash, 
   for (std::optional<std::uint64_t> from = from_hash; from;) {
     const Pending<client::ScanPage> pending;
     space_.heap().session().scan({space_.id(), shard, *from}, pending.callback());
-    const client::ScanPage page = pending.take();
+    const client::ScanPage page = [&] {
+      const TracedWait traced(space_, 1);
+      return pending.take();
+    }();
     pause_point("query.scanned");
     const OldValues::Page hashes{shard, *from, page.next_hash};
     const OldValues::Entries old = old_values_->of(hashes);

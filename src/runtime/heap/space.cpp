@@ -17,6 +17,7 @@
 #include "runtime/heap/scan.hpp"
 #include "runtime/interface/abandoned_calls.hpp"
 #include "runtime/interface/pending.hpp"
+#include "runtime/interface/traces.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
 namespace farheap::runtime {
@@ -280,6 +281,7 @@ std::uint64_t CoreSpace::count() {
 
 // A count between groups holds up all saving, so it is tried only once every shard has answered.
 std::uint64_t CoreSpace::count_in_pool() {
+  const TracedWait traced(*this, 1);
   save_all();
   const std::uint64_t steps = heap_.outbox().group_steps();
   const Pending<std::uint64_t> unguarded;

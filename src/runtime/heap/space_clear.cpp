@@ -19,6 +19,7 @@
 #include "runtime/heap/resident_keys.hpp"
 #include "runtime/heap/scan.hpp"
 #include "runtime/interface/pending.hpp"
+#include "runtime/interface/traces.hpp"
 #include "runtime/memory/snapshots.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -83,6 +84,7 @@ bool CoreSpace::is_worth_a_sweep() {
   const auto entries = static_cast<std::uint64_t>(counters_.sum(&Counters::references));
   const std::uint64_t enough = store_.index.slots() / kSlotsPerErasure;
   if (entries >= enough) return true;
+  const TracedWait traced(*this, 1);
   const Pending<std::uint64_t> saved_objects;
   heap_.session().count(id_, saved_objects.callback());
   return entries + saved_objects.take() >= enough;

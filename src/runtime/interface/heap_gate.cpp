@@ -146,7 +146,7 @@ void HeapGate::ask_exit_to_reopen() const {
 }
 
 bool HeapGate::try_pass(const Entrant& entrant) {
-  if (entrant.caller.is_background()) return true;
+  if (entrant.caller.is_background()) return stage(Keeper::kReadOnly) != Stage::kSealed;
   ask_exit_to_reopen();
   for (std::uint64_t state = state_; admits(state, entrant);) {
     std::uint64_t next = state + kPassage;

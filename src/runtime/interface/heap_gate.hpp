@@ -5,7 +5,7 @@
 // A caller enters with its first write pin or `OpenChange`, before it takes any lock that a flush
 // needs. It is then *inside* until its whole call has ended, with the frees that follow. While the
 // gate drains, those inside pass, and others wait. Reads never enter, and background tasks always
-// pass, since flushes wait for them. Thread-safe.
+// pass, since flushes wait for them. Nobody enters a published heap. Thread-safe.
 #pragma once
 
 #include <algorithm>
