@@ -8,7 +8,10 @@
 namespace farheap::sim {
 namespace {
 
-constexpr std::uint64_t kStormKeys = 256;
+constexpr std::uint64_t kStormKeys = 1024;
+
+// So that even an absent key needs more room than a segment's last gap.
+std::string long_name_of(std::uint64_t key) { return fmt::format("{:0>1000}", key); }
 
 }  // namespace
 
@@ -50,8 +53,8 @@ void Storm::rage() {
   for (std::thread& thread : threads) thread.join();
 
   model_.attempt("reading after the storm", [&] {
-    for (Key key = 0; key < kStormKeys; ++key) {
-      key % 2 == 0 ? hashed_->ref(key).evict() : ordered_->evict(key);
+    for (Key key = below(7); key < kStormKeys; key += 7) {
+      key % 2 == 0 ? hashed_->ref(long_name_of(key)).evict() : ordered_->evict(key);
       expect(key, read(key));
     }
   });
@@ -59,12 +62,12 @@ void Storm::rage() {
 
 // The ballast comes last, and pushes the others out.
 void Storm::fill() {
-  hashed_ = heap_.temporary<HashMap<Key, Tag>>();
+  hashed_ = heap_.temporary<HashMap<std::string, Tag>>();
   ordered_ = heap_.temporary<OrderedMap<Key, Tag>>();
   ballast_ = heap_.temporary<HashMap<Key, Page>>();
   for (Key key = 0; key < kStormKeys; ++key) {
     tags_[key] = model_.new_tag();
-    key % 2 == 0 ? hashed_->put(key, tags_[key]) : ordered_->put(key, tags_[key]);
+    key % 2 == 0 ? hashed_->put(long_name_of(key), tags_[key]) : ordered_->put(key, tags_[key]);
   }
   for (Key key = 0; key < ballast_keys_; ++key) ballast_->put(key, Page{});
 }
@@ -99,8 +102,20 @@ void Storm::hold_ballast() {
 void Storm::use_own_keys(std::size_t thread) {
   while (is_raging()) {
     ProgramModel::rest(std::chrono::microseconds(below(40'000)));
-    use((below(kStormKeys / threads_) * threads_) + thread);
+    const Key pair = (below(kStormKeys / 2 / threads_) * threads_) + thread;
+    below(4) == 0 ? read_hashed(thread) : use((2 * pair) + below(2));
   }
+}
+
+void Storm::read_hashed(std::size_t thread) {
+  std::vector<std::string> names;
+  for (Key key = 2 * thread; key < kStormKeys; key += 2 * threads_)
+    names.push_back(long_name_of(key));
+  model_.attempt("a storm's get_many", [&] {
+    Key key = 2 * thread;
+    for (const std::optional<Tag>& tag : hashed_->get_many(names))
+      expect(std::exchange(key, key + (2 * threads_)), tag.value_or(kAbsent));
+  });
 }
 
 void Storm::use(Key key) {
@@ -108,13 +123,14 @@ void Storm::use(Key key) {
     if (below(8) != 0) return expect(key, read(key));
     const Tag tag = model_.new_tag();
     const auto exchange = [&](Tag& stored) { return std::exchange(stored, tag); };
-    expect(key, key % 2 == 0 ? hashed_->update(key, exchange) : ordered_->update(key, exchange));
+    expect(key, key % 2 == 0 ? hashed_->update(long_name_of(key), exchange)
+                             : ordered_->update(key, exchange));
     tags_[key] = tag;
   });
 }
 
 Tag Storm::read(Key key) {
-  return (key % 2 == 0 ? hashed_->get(key) : ordered_->get(key)).value_or(kAbsent);
+  return (key % 2 == 0 ? hashed_->get(long_name_of(key)) : ordered_->get(key)).value_or(kAbsent);
 }
 
 void Storm::expect(Key key, Tag seen) {

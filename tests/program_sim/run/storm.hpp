@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "farheap/hash_map.hpp"
@@ -36,6 +37,7 @@ class Storm {
   void hold_ballast();
   void use_own_keys(std::size_t thread);
   void use(Key key);
+  void read_hashed(std::size_t thread);
   void expect(Key key, Tag seen);
   Tag read(Key key);
   bool is_raging() const { return world_.now() < ends_at_; }
@@ -46,11 +48,11 @@ class Storm {
   Faults& faults_;
   Heap& heap_;
   const Key ballast_keys_;
-  const std::size_t threads_ = world_.pick<std::size_t>({4, 12, 32});
+  const std::size_t threads_ = world_.pick<std::size_t>({8, 32, 32, 64});
   Instant ends_at_;
   std::optional<HashMap<Key, Page>> ballast_;
   /// Even keys are in the first, and odd ones in the second.
-  std::optional<HashMap<Key, Tag>> hashed_;
+  std::optional<HashMap<std::string, Tag>> hashed_;
   std::optional<OrderedMap<Key, Tag>> ordered_;
   std::vector<Tag> tags_;
 };
