@@ -26,6 +26,8 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor);
+/// Whether a root of this type has a `Ptr` that leads to owning fields.
+bool points_to_owners(std::string_view tag, bool is_object);
 /// Throws `UsageError` if a conversion has pointed its new handle at another container.
 void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor);
 void confirm_root_type(const ObjectSpace& objects, std::string_view name, std::string_view tag,
@@ -40,8 +42,8 @@ void confirm_root_type(const ObjectSpace& objects, std::string_view name, std::s
 /// `Old` has the stored layout, or it throws `TypeMismatch`, but its structs may have new names.
 /// `convert(Old&, New&)` fills a new container, which then takes the root's place in one step: a
 /// crash or an exception leaves the root wholly old or wholly new. So meanwhile any thread's write
-/// to the old root throws `UsageError`, and `convert` must not free what that points to.
-/// `arguments` go to both containers' constructors.
+/// to the old root throws `UsageError`, and `convert` cannot free what that points to, or take its
+/// owning fields. `arguments` go to both containers' constructors.
 template <Container Old, Container New, class Convert, class... Arguments>
 bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert,
                   const Arguments&... arguments) {
@@ -49,9 +51,11 @@ bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Conv
   return detail::migrate_container(
       heap.objects(), {name, version, Old::type_tag(), New::type_tag()},
       [&](ObjectSpace old_space, const ObjectSpace& new_space, FunctionRef<void()> freeze) {
-        if constexpr (detail::OwningContainer<Old>) succession.emplace(heap.objects(), &new_space);
         Old old(detail::for_container<Old>(std::move(old_space)), arguments...);
-        freeze();
+        freeze();  // First, or a copy that is stored in the old root would pass for a carried one.
+        if (detail::OwningContainer<Old> ||
+            detail::points_to_owners(Old::type_tag(), /*is_object=*/false))
+          succession.emplace(heap.objects(), &new_space);
         New fresh = detail::new_container<New>(new_space, arguments...);
         convert(old, fresh);
         if constexpr (requires { fresh.space(); })
@@ -67,10 +71,10 @@ template <class Old, class New, class Convert>
 bool migrate_root(Heap& heap, std::string_view name, std::uint64_t version, Convert convert) {
   std::optional<detail::Succession> succession;
   const auto make_successor = [&](ObjectId old) {
-    if constexpr (detail::HoldsClaims<Old>) {
+    if (detail::HoldsClaims<Old> || detail::points_to_owners(type_tag<Old>(), /*is_object=*/true))
       succession.emplace(heap.objects());
+    if constexpr (detail::HoldsClaims<Old>)
       detail::drop_claims_when_freed(old, &detail::list_claims<Old>);
-    }
     return heap.make<New>(New(convert(Ptr<Old>(old).load()))).id();
   };
   std::string scratch;

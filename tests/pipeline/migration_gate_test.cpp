@@ -80,6 +80,17 @@ TEST_F(MigrationGateTest, WaitsForAClearOfOwners) {
   EXPECT_EQ(heap().root<Owners>("root").size(), 0U);
 }
 
+TEST_F(MigrationGateTest, AcceptsNoCopyOfAUniqueFieldBeforeTheFreeze) {
+  using Owners = HashMap<int, UniqueField<int>>;
+  auto root = heap().root<Owners>("root");
+  root.put(1, make_unique<int>(heap(), 1));
+  const PauseAction before_the_freeze("freeze.awaiting",
+                                      [&] { EXPECT_THROW(root.put(2, *root.get(1)), UsageError); });
+  migrate_root<Owners, Owners>(heap(), "root", 1, [](const Owners& old, Owners& fresh) {
+    for (const auto& [key, field] : old) fresh.put(key, field);
+  });
+}
+
 TEST_F(MigrationGateTest, ComesAfterItsThreadsDroppedWrites) {
   auto root = heap().root<Numbers>("root");
   root.put(0, 0);

@@ -153,6 +153,9 @@ class ValueChange {
   void adopt(const AnyOwningField& field);
   /// Throws as `adopt` would, unless two of the new value's fields want one claim.
   void check(const AnyOwningField& field) const;
+  /// Throws `UsageError` if the value is an object that a migration must leave whole, and has yet
+  /// to adopt one of its old fields.
+  void check_may_disown() const;
   /// The program changes the value in these bytes.
   void is_changed_in(std::span<const char> bytes);
   /// Adopts a field that is already in place, so that only the next flush can tell of a copy. Its

@@ -95,6 +95,7 @@ class OwningChange<T, true> {
     store_.begin();
     for_each_owning_field(value, [&](const AnyOwningField& field) { change_.adopt(field); });
     refuse_omitted_fields(value);
+    change_.check_may_disown();
   }
   void fail_update() { change_.fail_update(); }
   bool may_wait_to_commit() const { return change_.may_wait_to_commit(); }
@@ -352,7 +353,9 @@ class OwningPin : public WritePin {
   OwningPin() = default;
   explicit OwningPin(WritePin pin) : WritePin(std::move(pin)) {
     if (is_held()) change_.emplace(static_cast<const WritePin&>(*this));
-    if (exists()) change_->replaces(view(), &list_claims<T>);
+    if (!exists()) return;
+    change_->replaces(view(), &list_claims<T>);
+    change_->check_may_disown();  // Its end can refuse nothing.
   }
   OwningPin(OwningPin&& other) noexcept { *this = std::move(other); }
   OwningPin& operator=(OwningPin&& other) noexcept {

@@ -251,6 +251,12 @@ class OpenValue {
       gained_.push_back({claim, nullptr});
     }
   }
+  void check_may_disown() const {
+    if (space_ != nullptr && space_->id() == runtime::kObjectsContainer &&
+        std::ranges::any_of(fates_, [](Fate fate) { return fate != Fate::kKept; })) {
+      space_->heap().catalog().check_objects_may_disown();
+    }
+  }
   bool has_open_loans() const {
     return std::ranges::any_of(loans_, [](const auto& loan) {
       const std::shared_ptr<LocalClaim> local = loan.lock();

@@ -351,6 +351,11 @@ void ValueChange::check(const AnyOwningField& field) const {
   check_can_adopt(*field.content, field.claim.sharing, *value_->lock());
 }
 
+void ValueChange::check_may_disown() const {
+  const auto locked = value_->lock();
+  value_->check_may_disown();
+}
+
 void ValueChange::is_changed_in(std::span<const char> bytes) {
   const auto locked = value_->lock();
   value_->set_bytes(bytes);

@@ -41,6 +41,7 @@ void run_or_undo(FunctionRef<void()> run, FunctionRef<void()> undo) {
 // changes. If it throws, nothing is frozen.
 void freeze_behind_gate(runtime::Space& space, std::string_view key) {
   runtime::OpenHeap& heap = space.heap();
+  pause_point("freeze.awaiting");
   const auto turn = heap.lock_in_line(heap.gate().migrations_turn());
   runtime::ShutGate gate(heap.gate(), runtime::HeapGate::Keeper::kMigration);
   const Instant deadline = Clock::now() + heap.timeout();
@@ -53,7 +54,6 @@ void freeze_behind_gate(runtime::Space& space, std::string_view key) {
                       "\" was not migrated, because another thread or task has stayed in the midst "
                       "of a write for the heap's timeout; nothing was changed, so try again");
   };
-  pause_point("freeze.awaiting");
   drain();
   space.freeze(key);
   absl::Cleanup thaw = [&] { space.thaw(key); };
@@ -124,6 +124,10 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
 void confirm_root_type(const ObjectSpace& objects, std::string_view name, std::string_view tag,
                        bool is_object) {
   unwrap(objects).heap().catalog().confirm_root_type(name, RootType::from_tag(tag, is_object));
+}
+
+bool points_to_owners(std::string_view tag, bool is_object) {
+  return RootType::from_tag(tag, is_object).points_to_owners();
 }
 
 void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor) {

@@ -182,6 +182,8 @@ class Catalog final : public CatalogHooks {
   /// plain pointers, `check_may_free` throws `UsageError` meanwhile.
   void convert(const Migration& migration, FunctionRef<void()> conversion);
   void check_may_free() const;
+  /// The same before an object gives up an owning field, if those pointers lead to any.
+  void check_objects_may_disown() const;
   /// A container that is garbage until it has the name.
   Space& make_successor(const Migration& migration);
   /// Frees the old container or object. If it throws, that is still the root.
@@ -309,6 +311,7 @@ class Catalog final : public CatalogHooks {
   std::mutex mutex_;
   std::map<std::uint64_t, FreeOwned> owned_freers_;
   std::atomic<int> conversions_of_pointers_{0};
+  std::atomic<int> conversions_of_pointers_to_owners_{0};
   std::atomic<int> chores_{0};
   std::atomic<bool> stopped_{false};
   std::atomic<bool> is_finishing_{false};

@@ -66,8 +66,13 @@ std::uint64_t Catalog::first_version(std::string_view name, const RootType& type
 
 void Catalog::convert(const Migration& migration, FunctionRef<void()> conversion) {
   if (!migration.from.plain_pointers()) return conversion();
+  const int of_owners = migration.from.points_to_owners() ? 1 : 0;
   ++conversions_of_pointers_;
-  const absl::Cleanup ended = [this] { --conversions_of_pointers_; };
+  conversions_of_pointers_to_owners_ += of_owners;
+  const absl::Cleanup ended = [&] {
+    --conversions_of_pointers_;
+    conversions_of_pointers_to_owners_ -= of_owners;
+  };
   conversion();
 }
 
@@ -76,6 +81,15 @@ void Catalog::check_may_free() const {
   throw UsageError(fmt::format(
       "nothing was freed, since migrate_root is converting a root of heap \"{}\" that may point to "
       "the object, and it must be whole if that fails; free it once migrate_root has returned",
+      heap_.name()));
+}
+
+void Catalog::check_objects_may_disown() const {
+  if (conversions_of_pointers_to_owners_ == 0) return;
+  throw UsageError(fmt::format(
+      "an object cannot give up an owning field, or be put under a write guard while it has one, "
+      "since migrate_root is converting a root of heap \"{}\" that may point to it, and that must "
+      "be whole if it fails; copy the field or what it owns instead",
       heap_.name()));
 }
 

@@ -115,6 +115,10 @@ Layout::Type parse_layout_line(const std::string& line) {
   return type;
 }
 
+bool is_owning_field(const Layout::Type& type) {
+  return type.kind == Layout::Kind::kFarPointer && type.name != "Ptr";
+}
+
 bool may_be_plain_pointer(const Layout::Type& type) {
   return (type.kind == Layout::Kind::kFarPointer && type.name == "Ptr") ||
          (type.kind == Layout::Kind::kOpaque && !is_wholly_standard(type.name)) ||
@@ -178,9 +182,14 @@ bool Layout::holds(std::size_t start, FunctionRef<bool(const Type&)> test) const
   return false;
 }
 
-bool Layout::has_owning_fields() const {
-  return holds(
-      0, [](const Type& type) { return type.kind == Kind::kFarPointer && type.name != "Ptr"; });
+bool Layout::has_owning_fields() const { return holds(0, &is_owning_field); }
+
+bool Layout::points_to_owners() const {
+  return std::ranges::any_of(types_, [this](const Type& type) {
+    return type.kind == Kind::kFarPointer && !is_owning_field(type) &&
+           std::ranges::any_of(type.parts,
+                               [this](const Part& to) { return holds(to.type, &is_owning_field); });
+  });
 }
 
 bool Layout::says_how_parts_are_stored() const {

@@ -51,6 +51,7 @@ class Layout {
   /// Whether it gives the width of any bit-field in a struct of over 32 KiB, as 0.5 never did.
   bool has_widths_in_large_structs() const;
   /// As those of `RootType`.
+  bool points_to_owners() const;
   bool has_programs_types() const;
   bool has_plain_pointers() const;
   bool has_plain_pointers_in_objects() const;

@@ -103,6 +103,12 @@ std::optional<PlainPointers> RootType::plain_pointers() const {
   return has_any ? std::optional(pointers) : std::nullopt;
 }
 
+bool RootType::points_to_owners() const {
+  return std::ranges::any_of(split_layouts(layouts), [](const std::string& text) {
+    return Layout(text).points_to_owners();
+  });
+}
+
 bool is_same_root_name(const std::string& a, const std::string& b) {
   return a == b ||
          with_types_replaced(a, comparable_name) == with_types_replaced(b, comparable_name);
