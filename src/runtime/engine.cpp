@@ -346,8 +346,10 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
       with_guards.note_progress();
     }
     if (write_back_.is_empty() && !try_take_back_lent()) {
-      blamed_guards_at_ = now;
-      if (in_line + with_guards.waited() < std::min(kPinnedTime, timeout)) continue;
+      const Duration pinned = in_line + with_guards.waited();
+      const Duration longest = std::min(kPinnedTime, timeout);
+      if (pinned >= longest / 2) blamed_guards_at_ = now;  // A miss's own wait began sooner.
+      if (pinned < longest) continue;
       found_pinned_at_ = now;
       throw_pinned();
     }

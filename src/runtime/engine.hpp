@@ -52,7 +52,7 @@ class Engine final : public Backlog, private Job {
   /// line.
   Entry* allocate(Allocation wanted, Duration timeout, FunctionRef<bool()> give_up,
                   Instant asked_at = Instant::max());
-  /// Throws `BudgetExceeded` if an allocation is waiting for room that the pool cannot make.
+  /// Throws `BudgetExceeded` if an allocation has long awaited room that the pool cannot make.
   void throw_if_pinned() const;
   /// Allocates beyond the budget, if it is not yet far overdrawn. Ordinary allocations then wait
   /// until eviction has made up for it.
@@ -155,7 +155,8 @@ class Engine final : public Backlog, private Job {
   BudgetModels models_{store_.arena, limit_.most_bytes()};
   alignas(kCacheLineBytes) std::atomic<std::int64_t> overdrawn_bytes_{0};
   std::atomic<std::size_t> lent_bytes_{0};
-  /// When an allocation last found no room with nothing left to save, and when one gave up so.
+  /// When an allocation had last been long without room, with nothing left to save, and when one
+  /// gave up so.
   std::atomic<Instant> blamed_guards_at_{};
   std::atomic<Instant> found_pinned_at_{};
 
