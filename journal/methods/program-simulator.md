@@ -1,6 +1,6 @@
 # How the program simulator tests
 
-This is what it does and what it leaves out, as of release 0.7. [The manual](../../docs/internals/testing.md) says how to run it.
+This is what it does and what it leaves out, as of release 0.8. [The manual](../../docs/internals/testing.md) says how to run it.
 
 `farheap-program-sim` runs a program with several threads on the released library, over the [simulated pool](simulator.md). It crashes
 the program, makes its calls fail, and checks every answer and every restart. One seed always gives one history.
@@ -13,6 +13,8 @@ build/bin/farheap-program-sim --seeds 99 --disks     # servers have disks, and l
 build/bin/farheap-program-sim --seeds 99 --handovers # runs end in a handover, which must save every call that returned
 build/bin/farheap-program-sim --seeds 99 --closes    # the same with close(). These three options combine.
 build/bin/farheap-program-sim --seeds 99 --exits     # the same with exit(0), sometimes after the Heap's destructor
+build/bin/farheap-program-sim --seeds 99 --storms    # each run has a storm, as below
+build/bin/farheap-program-sim --seeds 99 --migrations # roots are migrated beside their calls
 build/bin/farheap-program-sim --seeds 30 --twice     # fails a seed whose second history differs
 ```
 
@@ -53,6 +55,12 @@ elements. A seed takes about 0.1 s. Some races show once in 3,000 seeds, so run 
 | Its memory | Evictions, and a temporary that fills the budget |
 | The network | Cuts in one or both directions that may outlast the timeout, broken streams, and lost or late datagrams |
 | The pool | Paused servers and coordinators, one dead server at a time, and a full pool |
+
+### Storms and migrations
+
+In a *storm*, a thread fills two maps and twice the budget, silences one server for 100 to 700 ms, and clears the maps. One thread then dirties the budget, 8 to 64 hold read guards on large values, and as many look up and update the cleared keys. The seed's other calls go on meanwhile. The first version, with short keys and no pins, missed the bug that it was made for in 30 seeds: an absent key's 40 bytes always found a gap.
+
+With `--migrations`, a step may migrate a container to its own type, and one conversion in four throws. The container's history goes on, so a call beside it must have its effect in the new root, or be refused and have none. Frames are not migrated, nor are single objects.
 
 ## What is checked
 
@@ -97,7 +105,7 @@ Use `add_lone_step` for a call that is not atomic, and wait only through `linger
 
 ## Planted bugs
 
-`planted/` has a patch for each of ten bugs that the library once had. The script plants each in a copy of the tree, and prints the first
+`planted/` has a patch for each of twelve bugs that the library once had. The script plants each in a copy of the tree, and prints the first
 seed that fails. The [journal](../program-simulator.md) has the results.
 
 ```sh
@@ -106,7 +114,7 @@ tests/program_sim/planted/run /tmp/planted
 
 ## What it leaves out
 
-- Lost shards, takeovers, an `exit` from inside a call, static and `thread_local` destructors, `fork`, several heaps, plug-ins, migrations, `remove_root`, expiry and a frame's other queries.
+- Lost shards, takeovers, an `exit` from inside a call, static and `thread_local` destructors, `fork`, several heaps, plug-ins, `remove_root`, expiry and a frame's other queries.
 - Whether a call on a local object waits for the pool.
 - TLS, sealing, real sockets and the cgroup.
 - Weak memory ordering, since one thread runs at a time. For the same reason TSan finds no data race here.

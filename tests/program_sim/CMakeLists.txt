@@ -46,6 +46,11 @@ add_test(NAME ProgramSimulator.Handovers
          COMMAND farheap-program-sim --handovers --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Closes COMMAND farheap-program-sim --closes --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Exits COMMAND farheap-program-sim --exits --seeds ${disk_seeds})
+add_test(NAME ProgramSimulator.Migrations
+         COMMAND farheap-program-sim --migrations --seeds ${disk_seeds})
+if(NOT FARHEAP_SANITIZE)
+  add_test(NAME ProgramSimulator.Storms COMMAND farheap-program-sim --storms --seeds 4)
+endif()
 add_test(NAME ProgramSimulator.KeyOrder
          COMMAND farheap-program-sim --mix key-order --seeds ${disk_seeds})
 add_test(NAME ProgramSimulator.Chains COMMAND farheap-program-sim --mix chains --seeds ${seeds})
