@@ -7,8 +7,8 @@ namespace farheap::sim {
 namespace {
 
 struct EvictableCache : Cache<std::uint64_t, std::string> {
-  EvictableCache(const ObjectSpace& entries, std::uint64_t capacity_bytes)
-      : Cache(entries, capacity_bytes), space(entries) {}
+  EvictableCache(ObjectSpace entries, std::uint64_t capacity_bytes)
+      : Cache(entries, capacity_bytes), space(std::move(entries)) {}
   void evict(std::uint64_t key) const {
     space.evict(containers::EntryKey(detail::KeyBytes<std::uint64_t>(key)));
   }

@@ -73,7 +73,7 @@ class Mix {
 
   /// Lets `try_migrate` migrate this root. `copy` fills the new one from the old one.
   template <class Root>
-  void allow_migration(std::string root, auto copy, auto... arguments) {
+  void allow_migration(const std::string& root, auto copy, auto... arguments) {
     migrate_ = [=, this](std::uint64_t version, FunctionRef<void()> afterwards) {
       const auto convert = [&](Root& old, Root& fresh) {
         copy(old, fresh);
