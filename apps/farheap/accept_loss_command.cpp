@@ -36,7 +36,7 @@ int accept_loss(const Access& access, const HeapName& name) {
   if (heap.value("sealed", false)) {
     fmt::print(
         "Heap {0} is sealed, and will not open again, since it may lack saved writes.\n`farheap "
-        "heap clone {0} NEW_NAME` or `farheap heap export` gives what is left.\n",
+        "heap clone {0} NEW_NAME` or `farheap heap export --accept-loss` gives what is left.\n",
         text_of(heap["name"]));
   }
   if (heap["lost_shards"] == 0) {

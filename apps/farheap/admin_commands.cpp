@@ -42,6 +42,12 @@ int drain_server(const Access& access, const DrainOptions& options) {
           "has, unless it is cancelled",
           text_of(server["shards"])));
     }
+    if (server.value("awaits_return", false)) {
+      throw Error(fmt::format(
+          "the server is not running, and other servers have all of its shards; bring it back to "
+          "end the drain, or give it up with `farheap server forget {}`",
+          text_of(id)));
+    }
     if (shown != server["shards"])
       fmt::print(stderr, "{} shards left\n", text_of(server["shards"]));
     shown = server["shards"];

@@ -13,6 +13,9 @@ namespace {
 
 using runtime::HeapImage;
 
+/// An import gets its name only once it is on two servers.
+constexpr Duration kLongestRepair = std::chrono::hours(1);
+
 /// What `heap.show` has said of the heap to be copied.
 struct Original {
   explicit Original(const Json& about)
@@ -65,7 +68,9 @@ int clone_heap(const Access& access, const HeapName& name, const std::string& cl
 
 int export_heap(const Access& access, const HeapName& name, const std::string& path,
                 std::uint64_t most_bytes_per_s, bool accepts_loss) {
-  const Original original(look_up_heap(access, name));
+  const Json about = look_up_heap(access, name);
+  if (!accepts_loss) require_no_seal(about);
+  const Original original(about);
   const TenantAccess tenant(access, original.tenant);
   const auto write_file = [&] {
     NewFile file(path);
@@ -106,7 +111,7 @@ int import_heap(const Access& access, const HeapName& wanted, const std::string&
   }
   heap.finish(reader.header().pointer_id, [&](protocol::Ownership owner) {
     naming.update(heap_by_id(fmt::format("{:016x}", owner.heap)));
-    call(access, "heap.finish_import", naming);
+    call(access, "heap.finish_import", naming, kLongestRepair);
   });
   progress.erase();
   print_totals(access, stdout, "Imported", name, progress);

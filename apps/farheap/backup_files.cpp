@@ -12,6 +12,9 @@
 namespace farheap::cli {
 namespace {
 
+/// No finished export has such a name, so the next export may remove the file.
+constexpr const char* kPartialSuffix = ".farheap-partial";
+
 File standard(std::FILE* stream) {
   if (isatty(fileno(stream)) != 0) {
     throw InvalidArgument("an export is not text, so \"-\" must be a pipe or a file");
@@ -51,8 +54,10 @@ NewFile::NewFile(const std::string& path) : path_(path), file_(nullptr, std::fcl
     file_ = standard(stdout);
     return;
   }
+  if (path.ends_with(kPartialSuffix))
+    throw InvalidArgument(path + " is a name for unfinished exports; choose another");
   check_absent();
-  const std::string partial = path + ".partial";
+  const std::string partial = path + kPartialSuffix;
   remove_if_abandoned(partial);
   const int fd = open(partial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
   if (fd >= 0) file_.reset(fdopen(fd, "w"));

@@ -15,6 +15,7 @@ int inspect_heap(const Access& access, const HeapName& name,
                  FunctionRef<void(inspect::Inspector&)> look) try {
   const Json about = look_up_heap(access, name);
   require_one_history(about);
+  require_no_seal(about);
   const protocol::FindHeap heap{.name = get_name(about, "name"),
                                 .heap = std::stoull(about["id"].get<std::string>(), nullptr, 16)};
   const TenantAccess tenant(access, about["tenant"].get<std::string>());

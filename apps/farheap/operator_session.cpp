@@ -69,6 +69,14 @@ void require_one_history(const Json& heap) {
   }
 }
 
+void require_no_seal(const Json& heap) {
+  if (!heap.value("sealed", false)) return;
+  throw DataLost(fmt::format(
+      "heap {0} is sealed, since it may lack saved writes; `farheap heap clone {0} NEW_NAME` or "
+      "`farheap heap export --accept-loss` gives what is left",
+      text_of(heap["name"])));
+}
+
 Json heap_by_id(const Json& id) { return {{"id", id}}; }
 
 bool printed_as_json(const Access& access, const Json& answer) {

@@ -30,6 +30,8 @@ Json heap_by_name(const HeapName& name);
 Json look_up_heap(const Access& access, const HeapName& name);
 /// Throws `Unavailable` for a heap that is disputed or frozen.
 void require_one_history(const Json& heap);
+/// Throws `DataLost` for a sealed heap, whose values may be old.
+void require_no_seal(const Json& heap);
 /// The arguments that mean this heap and no other.
 Json heap_by_id(const Json& id);
 

@@ -94,7 +94,7 @@ void Leader::review_adopted_heaps() {
   for (const HeapId id : std::exchange(pool_.adopted, {})) {
     repairer_.review(id);
     for (const auto& named : pool_.catalog.find(id)->record.servers) {
-      allowances_.note_report(pool_.roster.at(named.server), id);
+      if (Server* holder = pool_.roster.find(named.server)) allowances_.note_report(*holder, id);
     }
     // A holder that the record no longer names would otherwise keep its copy for good.
     pool_.catalog.when_stored([this, id] {

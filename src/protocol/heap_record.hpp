@@ -135,7 +135,7 @@ struct HeapRecord {
   /// The heap was destroyed. It has no shards: servers drop everything, and its owner is fenced.
   bool removed = false;
   std::vector<Shard> shards;
-  /// Every server that `shards` names.
+  /// Every server that `shards` names. Once it is removed, any holder that was away just then.
   std::vector<ServerAddress> servers;
 
   /// Null when the record does not name the server.

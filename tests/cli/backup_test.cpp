@@ -214,8 +214,9 @@ TEST_F(Backup, AnEmptyHeapGoesToAnotherTenant) {
 TEST_F(Backup, AnExportThatFailsLeavesNoFileAndReplacesNone) {
   fill(100);
   fail_with("no heap", {"heap", "export", "absent", path()});
-  EXPECT_FALSE(fs::exists(path()) || fs::exists(path("export.partial")));
-  std::ofstream(path("export.partial")) << std::string(kMiB, 'x');  // From one that was killed.
+  EXPECT_FALSE(fs::exists(path()) || fs::exists(path("export.farheap-partial")));
+  std::ofstream(path("export.farheap-partial"))
+      << std::string(kMiB, 'x');  // From one that was killed.
   export_test_heap();
   fail_with("exists already", {"heap", "export", "test", path()});
   succeed({"heap", "import", path(), "copy"});
@@ -224,7 +225,7 @@ TEST_F(Backup, AnExportThatFailsLeavesNoFileAndReplacesNone) {
   for (const std::size_t index : {0, 1, 2}) pool().kill(NodeKind::kServer, index);
   for (int added = 0; added < 2; ++added) pool().add_server();
   fail_with("is gone", {"heap", "export", "test", path()});
-  EXPECT_FALSE(fs::exists(path()) || fs::exists(path("export.partial")));
+  EXPECT_FALSE(fs::exists(path()) || fs::exists(path("export.farheap-partial")));
 }
 
 TEST_F(Backup, ADamagedOrCutFileIsRefusedAndLeavesNothing) {

@@ -127,6 +127,11 @@ TEST_F(PoolWithDisks, OldImagesOfEveryDiskGiveOnlyAClone) {
   const std::string status = farheap({"status"}).output;
   EXPECT_THAT(status, ::testing::ContainsRegex("Sealed +heap test of tenant"));
   EXPECT_THAT(status, ::testing::Not(HasSubstr("healthy")));
+  EXPECT_EQ(farheap({"heap", "get", "test", "map", "7"}).status, 2);
+  EXPECT_EQ(farheap({"heap", "roots", "test"}).status, 2);
+  const std::string file = pool().folder() / "export";
+  EXPECT_THAT(farheap({"heap", "export", "test", file}).output, HasSubstr("is sealed"));
+  EXPECT_EQ(farheap({"heap", "export", "test", file, "--accept-loss"}).status, 0);
   ASSERT_EQ(farheap({"heap", "clone", "test", "rescued"}).status, 0);
   Heap rescued = open_small_heap("rescued");
   const Map map = rescued.root<Map>("map");

@@ -21,7 +21,7 @@ class ExportFile : public ShellTest {
     fill(100);
     close_heap();
     file = pool().folder() / "export";
-    partial = file + ".partial";
+    partial = file + ".farheap-partial";
   }
 
   std::string file;
@@ -84,6 +84,13 @@ TEST_F(ExportFile, IsNewEvenIfAnotherExportLeftOne) {
   ASSERT_EQ(farheap({"heap", "export", "test", file}).status, 0);
   EXPECT_EQ(std::filesystem::status(file).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_TRUE(contents_of(other) == "precious");
+}
+
+TEST_F(ExportFile, NeverTakesAFinishedOneForALeftover) {
+  ASSERT_EQ(farheap({"heap", "export", "test", file + ".partial"}).status, 0);
+  EXPECT_NE(farheap({"heap", "export", "test", partial}).status, 0);
+  ASSERT_EQ(farheap({"heap", "export", "test", file}).status, 0);
+  EXPECT_TRUE(std::filesystem::exists(file + ".partial"));
 }
 
 TEST_F(ExportFile, IsLeftAloneWhileAnotherExportWritesIt) {

@@ -177,6 +177,25 @@ TEST_F(OldRemoval, StandsThoughEveryHolderSleptThroughItJustBeforeEtcdWasLost) {
   EXPECT_EQ(look_up(), Verdict::kRetry);
 }
 
+TEST_F(OldRemoval, IsRememberedThroughAnyChurnIfAHolderWasAway) {
+  heap = open("a", kMiB);
+  run_for(1s);
+  server(1).state = ModelServer::State::kPaused;
+  run_for(10s);
+  ASSERT_EQ(ask(protocol::CloseHeap{.owner = owner(heap), .destroy = true}).verdict, Verdict::kOk);
+  // A new leader takes removals in the order of their IDs, and these come after.
+  HeapRecord removed{.tenant = "default", .name = "scratch", .epoch = 2};
+  removed.removed = true;
+  for (removed.heap = UINT64_MAX; removed.heap > UINT64_MAX - 10'100; --removed.heap)
+    store.entries["heap1/" + hex_id(removed.heap)] = protocol::encode(removed);
+  restart_coordinator(0);
+  run_for(5s);
+  server(1).state = ModelServer::State::kRunning;
+  run_for(2s);
+  EXPECT_EQ(look_up(), Verdict::kNotFound);
+  EXPECT_TRUE(server(1).records.at(heap).removed);
+}
+
 TEST_F(OldRemoval, LeavesALivingNamesakeAlone) {
   remove_long_ago();
   bring_back_the_image();

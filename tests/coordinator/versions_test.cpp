@@ -1,4 +1,6 @@
 // The leader's part in published heaps. sim/hazards/published_test.cpp has real readers.
+#include <gmock/gmock.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -56,6 +58,64 @@ TEST_F(Versions, NoReaderCanActAsAnOwnerAndNoOtherTenantCanRead) {
   EXPECT_EQ(open_to_read(kStranger).verdict, Verdict::kNotFound);
   EXPECT_FALSE(ask(protocol::RenewLease{.heap = heap}, kStranger).record);
   EXPECT_EQ(open_to_read().verdict, Verdict::kOk);
+}
+
+TEST_F(Versions, ANumberIsNeverUsedAgain) {
+  start(3);
+  publish(open("one"));
+  const HeapId second = open("two");
+  publish(second);
+  ASSERT_EQ(insist_on("heap.remove", {{"heap", "table@2"}, {"force", true}}).verdict, Verdict::kOk);
+  // A new leader takes removals in the order of their IDs, and these come after.
+  HeapRecord removed{.tenant = "default", .name = "scratch", .epoch = 2};
+  removed.removed = true;
+  for (removed.heap = UINT64_MAX; removed.heap > UINT64_MAX - 10'100; --removed.heap)
+    store.entries["heap1/" + hex_id(removed.heap)] = protocol::encode(removed);
+  for (int life = 0; life < 2; ++life) {
+    restart_coordinator(0);
+    run_for(2s);
+  }
+  EXPECT_EQ(protocol::shown_name(publish(open("three")).record.value()), "table@3");
+}
+
+TEST_F(Versions, ASilentServersReleasedCopiesHoldNothingUp) {
+  start(3);
+  const HeapId first = open("one", kMiB);
+  publish(first);
+  ASSERT_EQ(open_to_read().verdict, Verdict::kOk);
+  const HeapId second = open("two", kMiB);
+  publish(second);
+  const HeapId draft = open("draft", kMiB);
+  ASSERT_EQ(insist(protocol::CloseHeap{.owner = owner(draft)}).verdict, Verdict::kOk);
+  run_for(1s);
+  const std::set<ServerId> holders = members(draft);
+  const auto silent = std::ranges::find_first_of(holders, members(second));
+  ASSERT_NE(silent, holders.end());
+  server(*silent).state = ModelServer::State::kPaused;
+  run_for(protocol::RenewLease::kLeaseTime + 10s);
+  ASSERT_FALSE(settled(second));
+  ASSERT_FALSE(settled(draft));
+  EXPECT_TRUE(record(first).removed);
+  EXPECT_THAT(call("server.show", {{"server", hex_id(*silent)}}).body,
+              ::testing::HasSubstr(R"("awaits_return":true)"));
+  ASSERT_EQ(open("draft"), draft);
+  EXPECT_EQ(publish(draft).verdict, Verdict::kOk);
+  EXPECT_TRUE(settled(draft));
+}
+
+TEST_F(Versions, AnOldOneStaysWhileTheNextIsOutOfReach) {
+  policy.rebalance = false;
+  start(2);
+  const HeapId first = open("one", kMiB);
+  publish(first);
+  ASSERT_EQ(open_to_read().verdict, Verdict::kOk);
+  publish(open("two", kMiB));
+  server(1).state = ModelServer::State::kPaused;
+  run_for(2 * protocol::RenewLease::kLeaseTime);
+  EXPECT_FALSE(record(first).removed);
+  server(1).state = ModelServer::State::kRunning;
+  run_for(10s);
+  EXPECT_TRUE(record(first).removed);
 }
 
 TEST_F(Versions, NoLeaseRunsOutWhileEtcdIsAway) {

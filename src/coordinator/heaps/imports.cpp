@@ -7,10 +7,29 @@
 #include <vector>
 
 #include "coordinator/heaps/ownership.hpp"
+#include "coordinator/state/spans.hpp"
 
 namespace farheap::coordinator {
 
 using protocol::Verdict;
+
+namespace {
+
+/// Whether no server has the only copy of any of it. One that has stopped with its disk counts.
+bool is_on_two_servers(const Pool& pool, const Heap& heap, ShardIndex index) {
+  const protocol::Shard& shard = heap.record.shards[index];
+  const auto counts = [&](ServerId id) {
+    const Server& server = pool.roster.at(id);
+    return server.audible
+               ? !doubts_copy(server, heap, index)
+               : server.has_working_disk() && !server.given_up() && pool.now < server.awaited_until;
+  };
+  return std::ranges::all_of(servers_in(shard), [&](ServerId lost) {
+    return covered(shard, [&](ServerId id) { return id != lost && counts(id); });
+  });
+}
+
+}  // namespace
 
 // An old store may have the unfinished name of a heap that has been finished since, and only the
 // heap's servers can tell.
@@ -65,6 +84,10 @@ protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::stri
     return {.verdict = Verdict::kRetry, .message = "the new heap has lost every copy of a shard"};
   protocol::HeapReply reply = check_new_name(pool, heap.record.tenant, name);
   if (reply.verdict != Verdict::kOk) return reply;
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    if (!is_on_two_servers(pool, heap, index))
+      return {.verdict = Verdict::kRetry, .message = "the new heap is under repair"};
+  }
   pool.catalog.rename(heap, name);
   return await_servers_of_name(pool, heap);
 }

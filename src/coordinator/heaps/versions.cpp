@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "coordinator/heaps/imports.hpp"
 #include "coordinator/heaps/ownership.hpp"
+#include "protocol/released_copy.hpp"
 #include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
@@ -26,13 +27,34 @@ PublishedName name_of_version(const Heap& heap) {
   return PublishedName::in(heap.record.name).value_or(PublishedName{});
 }
 
-// A former member may hold a write that was never saved, and no owner will come to take that back.
-bool is_fit_to_publish(const Pool& pool, const Heap& heap, ShardIndex index) {
+bool has_two_sound_members(const Pool& pool, const Heap& heap, ShardIndex index) {
   const protocol::Shard& shard = heap.record.shards[index];
   const auto is_sound = [&](const protocol::Member& member) {
-    return member.complete() && !doubts_copy(pool.roster.at(member.server), heap, index);
+    const Server& server = pool.roster.at(member.server);
+    return member.complete() && server.audible && !doubts_copy(server, heap, index);
   };
-  return !shard.lost && shard.ousted.empty() && std::ranges::count_if(shard.members, is_sound) >= 2;
+  return !shard.lost && std::ranges::count_if(shard.members, is_sound) >= 2;
+}
+
+// A former member may hold a write that was never saved, and no owner will come to take that back.
+// A released copy goes by itself unless its server is away, and then goes with the publication.
+bool is_fit_to_publish(const Pool& pool, const Heap& heap, ShardIndex index) {
+  const auto is_left_behind = [&](const protocol::OustedCopy& copy) {
+    return protocol::is_released(copy) && !pool.roster.at(copy.server).up();
+  };
+  return has_two_sound_members(pool, heap, index) &&
+         std::ranges::all_of(heap.record.shards[index].ousted, is_left_behind);
+}
+
+/// Returns whether the record names no former member.
+bool drop_released_copies(Pool& pool, Heap& heap) {
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    protocol::Shard shard = heap.record.shards[index];
+    shard.ousted.clear();
+    pool.catalog.set_shard(heap, index, std::move(shard), "its heap is being published");
+    if (!heap.record.shards[index].ousted.empty()) return false;
+  }
+  return true;
 }
 
 // The latest version may be among the heaps that etcd has lost. An orphan with a lower number than
@@ -81,8 +103,9 @@ HeapReply check_publication(Pool& pool, const Heap& heap, const protocol::Publis
 void make_next_version(Pool& pool, Heap& heap, const std::string& name, std::uint32_t width) {
   FARHEAP_CHECK(!protocol::is_published(heap.record));
   const std::vector<Heap*> earlier = versions_of(pool, heap.record.tenant, name);
-  const PublishedName next{name,
-                           earlier.empty() ? 1 : name_of_version(*earlier.back()).version + 1};
+  const std::uint64_t current = earlier.empty() ? 0 : name_of_version(*earlier.back()).version;
+  const PublishedName next{
+      name, std::max(current, pool.catalog.last_removed_version(heap.record.tenant, name)) + 1};
   pool.actions.events.push_back(
       fmt::format("heap {} is published as '{}'", hex_id(heap.id()), next.shown()));
   pool.catalog.rename(heap, next.stored());
@@ -107,6 +130,7 @@ HeapReply publish_heap(Pool& pool, const std::string& tenant,
     if (heap == nullptr || reply.verdict != Verdict::kOk) return reply;
     reply = check_publication(pool, *heap, request);
     if (reply.verdict != Verdict::kOk) return reply;
+    if (!drop_released_copies(pool, *heap)) return not_yet("a shard is under repair");
     make_next_version(pool, *heap, request.name, request.read_width);
   }
   HeapReply reply = await_servers_of_name(pool, *heap);
@@ -148,10 +172,14 @@ HeapReply find_current_version(Pool& pool, const std::string& tenant,
 
 // An earlier version may be all that is left, until the current one is sure to last.
 bool can_replace_earlier_versions(Pool& pool, const Heap& heap) {
-  return heap.published && protocol::is_published(*heap.published) && is_vouched_for(pool, heap) &&
-         !protocol::is_sealed(heap.record) &&
-         std::ranges::none_of(heap.record.shards, &protocol::Shard::lost) &&
-         std::ranges::all_of(heap.record.shards, &protocol::Shard::settled);
+  if (!heap.published || !protocol::is_published(*heap.published) || !is_vouched_for(pool, heap) ||
+      protocol::is_sealed(heap.record)) {
+    return false;
+  }
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
+    if (!has_two_sound_members(pool, heap, index)) return false;
+  }
+  return true;
 }
 
 }  // namespace

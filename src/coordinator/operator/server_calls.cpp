@@ -1,4 +1,6 @@
 // An operator's calls about servers.
+#include <algorithm>
+
 #include "coordinator/operator/operator_call.hpp"
 #include "coordinator/operator/refusal.hpp"
 #include "coordinator/placement/space.hpp"
@@ -10,11 +12,28 @@ namespace farheap::coordinator {
 
 using protocol::Verdict;
 
+namespace {
+
+/// Whether it is away, and has only released copies. Those stay on record until it erases them.
+bool awaits_return(Pool& pool, const Server& server) {
+  const auto is_needed_in = [&](const protocol::Shard& shard) {
+    return shard.holds(server.id()) &&
+           shard.phase_of(server.id()) != protocol::CopyPhase::kReleased;
+  };
+  return !server.up() && !server.given_up() && server.assigned.copies > 0 &&
+         std::ranges::none_of(server.assigned.copies_by_heap, [&](const auto& entry) {
+           return std::ranges::any_of(pool.catalog.find(entry.first)->record.shards, is_needed_in);
+         });
+}
+
+}  // namespace
+
 Json OperatorDesk::Call::describe(const Server& server) const {
   return {{"id", hex_id(server.id())},
           {"shards", server.assigned.copies},
           {"draining", server.assigned.draining},
           {"lacks_room", drain_lacks_room(pool_, server)},
+          {"awaits_return", awaits_return(pool_, server)},
           {"replaced", server.superseded}};
 }
 

@@ -90,7 +90,10 @@ class Dealer {
     for (auto& [id, server] : pool.roster.servers()) {
       if (server.takes_shards()) ranked_.push_back(&server);
     }
-    const auto avoided = [&](const Server* server) { return server->is_avoided(pool.now); };
+    // One that wants to stop waits for each of its twins to be walked, and would never be done.
+    const auto avoided = [&](const Server* server) {
+      return server->is_avoided(pool.now) || server->stop_asked_at;
+    };
     const auto sound = std::ranges::find_if_not(ranked_, avoided);
     const auto pairs_with_it = [&](const Server* other) {
       return !avoided(other) && !pool.too_close(**sound, *other);

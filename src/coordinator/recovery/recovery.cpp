@@ -105,7 +105,7 @@ void remove_again(Pool& pool, Heap& heap) {
 void rebuild(Pool& pool, HeapRecord record) {
   Heap& heap = pool.catalog.adopt(std::move(record), pool.now);
   pool.adopted.push_back(heap.id());
-  if (heap.record.removed) pool.disputed.erase(heap.id());
+  if (heap.record.removed) return pool.disputed.erase(heap.id());
   if (heap.published && !pool.frozen.contains(heap.id())) return;
   pool.rebuilt.insert(heap.id());
   for (const protocol::ServerAddress& named : heap.record.servers) {

@@ -14,6 +14,7 @@
 #include "farheap/errors.hpp"
 #include "protocol/disk_id.hpp"
 #include "protocol/handed_record.hpp"
+#include "protocol/published_heap.hpp"
 #include "protocol/released_copy.hpp"
 
 namespace farheap::coordinator {
@@ -31,6 +32,7 @@ constexpr const char* kDrainKey = "drain1/";
 constexpr std::size_t kBatchEntries = 120;
 constexpr std::size_t kBatchBytes = std::size_t{768} << 10;
 /// Records of removed heaps stay, so that a server that slept through a removal cannot undo it.
+/// As many again are kept of those that a holder has missed, so that churn does not push them out.
 constexpr std::size_t kRemovedHeapsKept = 10'000;
 
 template <class Visit>
@@ -268,10 +270,11 @@ void Catalog::remove(Heap& heap) {
   HeapRecord& record = edit(heap);
   record.removed = true;
   record.owner_token = 0;
+  record.servers = absent_holders(record);
   record.shards.clear();
   record.ancestors.clear();
   removals_.push_back(heap.id());
-  remember_removed(heap.id());
+  remember_removed(heap.record);
 }
 
 Heap& Catalog::adopt(HeapRecord record, Instant now) {
@@ -308,12 +311,12 @@ Heap& Catalog::install(HeapRecord record, Instant now) {
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     if (may_be_mended(heap.record.shards[index])) heap.maybe_unmended.insert(index);
   }
-  for (const auto& named : heap.record.servers) roster_.mention(named, now);
-  for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
   if (!heap.record.removed) {
+    for (const auto& named : heap.record.servers) roster_.mention(named, now);
+    for (const Shard& shard : heap.record.shards) count_copies(heap.id(), shard, 1);
     names_.emplace(std::pair(heap.record.tenant, heap.record.name), heap.id());
   } else if (!was_removed) {
-    remember_removed(heap.id());
+    remember_removed(heap.record);
   }
   return heap;
 }
@@ -329,14 +332,42 @@ void Catalog::unname(const Heap& heap) {
   if (at != last) names_.erase(at);
 }
 
-void Catalog::remember_removed(HeapId heap) {
-  removed_.push_back(heap);
-  if (removed_.size() <= kRemovedHeapsKept) return;
-  const HeapId oldest = removed_.front();
-  if (heaps_.at(oldest).queued) return;
-  removed_.pop_front();
-  heaps_.erase(oldest);
-  enqueue(kHeapKey + hex_id(oldest), "");
+std::vector<protocol::ServerAddress> Catalog::absent_holders(const HeapRecord& record) const {
+  std::vector<protocol::ServerAddress> holders;
+  for (const auto& [id, server] : roster_.servers()) {
+    if (!server.audible && !server.dead() &&
+        (record.address_of(id) != nullptr || server.report_on(record.heap) != nullptr)) {
+      holders.push_back({id, server.about.address});
+    }
+  }
+  return holders;
+}
+
+std::uint64_t Catalog::last_removed_version(const std::string& tenant,
+                                            const std::string& name) const {
+  const auto found = last_removed_versions_.find({tenant, name});
+  return found != last_removed_versions_.end() ? found->second : 0;
+}
+
+void Catalog::remember_removed(const HeapRecord& record) {
+  if (const auto version = protocol::PublishedName::in(record.name)) {
+    std::uint64_t& last = last_removed_versions_[{record.tenant, version->name}];
+    last = std::max(last, version->version);
+  }
+  std::deque<HeapId>& kept = record.servers.empty() ? removed_ : removed_in_absence_;
+  kept.push_back(record.heap);
+  if (kept.size() <= kRemovedHeapsKept) return;
+  const Heap* oldest = find(kept.front());
+  if (oldest != nullptr && oldest->queued) return;
+  kept.pop_front();
+  if (oldest == nullptr || !oldest->record.removed) return;
+  // That record is all that keeps its number from being used again.
+  const auto version = protocol::PublishedName::in(oldest->record.name);
+  if (version && version->version == last_removed_version(oldest->record.tenant, version->name))
+    return;
+  const HeapId id = oldest->id();
+  heaps_.erase(id);
+  enqueue(kHeapKey + hex_id(id), "");
 }
 
 void Catalog::count_copies(HeapId heap, const Shard& shard, int step) {
@@ -464,7 +495,7 @@ StoreEntry Catalog::seal(Heap& heap) {
           server.audible || server.restarting ? nullptr : record.address_of(id);
       addresses.push_back({id, kept != nullptr ? *kept : server.about.address});
     }
-    record.servers = std::move(addresses);
+    if (!record.removed) record.servers = std::move(addresses);
     record.id &= ~protocol::kCountsAsSent;
     if (owner_is_in_sight(heap)) record.id |= protocol::kCountsAsSent;
   }

@@ -162,6 +162,9 @@ class Catalog {
   /// The heaps that exist, by tenant and name.
   const std::multimap<std::pair<std::string, std::string>, HeapId>& names() const { return names_; }
 
+  /// The highest number of any version of that public name that has been removed, or zero.
+  std::uint64_t last_removed_version(const std::string& tenant, const std::string& name) const;
+
   /// Whether the owner has a link to this leader, or to a server that is heard.
   bool owner_is_in_sight(const Heap& heap) const;
 
@@ -228,7 +231,8 @@ class Catalog {
   StoreEntry seal(Heap& heap);
   void update_digest(Heap& heap);
   void publish(HeapRecord record);
-  void remember_removed(HeapId heap);
+  std::vector<protocol::ServerAddress> absent_holders(const HeapRecord& record) const;
+  void remember_removed(const HeapRecord& record);
 
   Roster& roster_;
   const DisputedHeaps& disputed_;
@@ -238,6 +242,8 @@ class Catalog {
   std::unordered_map<HeapId, Heap> heaps_;
   std::multimap<std::pair<std::string, std::string>, HeapId> names_;
   std::deque<HeapId> removed_;
+  std::deque<HeapId> removed_in_absence_;  // Of a holder, which the record then names.
+  std::map<std::pair<std::string, std::string>, std::uint64_t> last_removed_versions_;
   std::vector<HeapId> removals_;
   std::map<std::string, std::uint64_t> quotas_;
   std::vector<ServerId> drains_;

@@ -237,6 +237,19 @@ TEST_F(StopWithAnUnusedPermission, ThatWasLostWithItsLinkHoldsUpNobody) {
   expect_both_to_go_in_turn();
 }
 
+TEST_F(Stop, AServerThatWantsToGetsNoNewHeap) {
+  start({.servers = 4, .shards = 8, .disks = 4});
+  const protocol::ServerId leaver = sim.servers[0]->id();
+  // Its twins' walks cannot end, so it has yet to step out.
+  const auto resume = sim.servers[holder(0, 0) == 0 ? holder(0, 1) : holder(0, 0)]->pause();
+  sim.stop_server(0);
+  ASSERT_TRUE(eventually([&] { return sim.servers[0]->waiting_for().ends_with("corruption"); }));
+  const Owner& other = sim.start_owner({.heap = "other"});
+  ASSERT_TRUE(eventually([&] { return other.opened() == Outcome::kOk; }));
+  EXPECT_EQ(other.record().address_of(leaver), nullptr);
+  resume();
+}
+
 TEST_F(Stop, ServersWithNoDisksKeepAHeapThatEtcdLacksUntilItIsAdopted) {
   sim.start({.servers = 5, .shards = 1});
   world.run_for(2s);
