@@ -29,3 +29,8 @@ The first plan marked the elements of every vector. But a vector of flat optiona
 | One record for the heap, as an export has | It refuses a mixed fleet that stores only fixed-width types. It also describes the library's build, and `-funsigned-char` is the program's. |
 | Give a whole `char` or `long double` a layout | 0.7 skips the whole comparison when the numbers of layouts differ, and splits views by that number. |
 | **Details in the layout, and a record of its own for whole numbers** | Only roots that store such a number are affected, and 0.7 sees neither. |
+
+## Beside 0.7
+
+One program was built against 0.7.0 and against this library. Its map had `char` keys, and values with a codec in an optional and in a map, a variant and a
+`long double`. The builds opened one heap in turn, three times, in both orders, and each read the right values.
