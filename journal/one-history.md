@@ -31,6 +31,12 @@ The skip is deleted. If etcd is in doubt, and the witnesses and the digest do no
 ## Evidence
 
 `farheap-sim --forced-recoveries` restores etcd with servers cut off, forces the recovery, and brings them back. Without this change, 18 of its first 60 seeds fail, and 16 with `--disks`, most with a saved write missing or an old value.
+With it, 2,300 seeds of each pass. Of 3,000 fresh seeds of two other modes that restore etcd, three fail, as they do in 0.7.0:
+
+| Seed | By its trace |
+|---|---|
+| 6411406 `--losses --racks` | Two dead servers had the newer data. In 0.7.0 an owner read an old value. The heap is now frozen and then sealed, and the check of contents still reports its old copy. |
+| 6410550 and 6411137 `--publishes --absences --forgets` | An orphan names a complete member that reports nothing of it, so `heap adopt` is refused, and the simulator's operator does not stop and forget that server. Adopting it as frozen is the next thing to try. |
 
 ## Wrong guesses
 
