@@ -477,6 +477,9 @@ class ShardCopy {
   std::unique_ptr<Table> reclaim_table(DroppedTable& dropped);
   void free_dropped_tables(Lane& lane, protocol::Version through);
   void free_all_kept(Lane& lane);
+  /// The cutoff, if the record calls a copy from the disk rolled back, and the disk never heard so.
+  std::optional<protocol::Version> find_missed_rollback(const protocol::Shard& shard,
+                                                        protocol::ServerId self);
   void follow_set_aside(Lane& lane, const protocol::Shard& shard, protocol::ServerId self,
                         Applied& applied);
   void restore_tables(Lane& lane, protocol::Version cutoff, Applied& applied);
@@ -534,6 +537,7 @@ class ShardCopy {
   protocol::Version seen_by_all_;
   /// The newest write that cannot be taken back.
   protocol::Version no_undo_through_;
+  std::optional<protocol::Version> last_cutoff_;  // By the last record.
   /// The newest that a fill has brought unsaved, without what it replaced.
   protocol::Version pulled_unsaved_through_;
   protocol::Version owners_word_;

@@ -265,6 +265,20 @@ void ShardCopy::note_pulled_without_undo(protocol::Version through) {
   if (log_) log_->pulled_without_undo(through);
 }
 
+// A server that has given up its disk rolls back in memory alone, and the record then moves on.
+std::optional<protocol::Version> ShardCopy::find_missed_rollback(const protocol::Shard& shard,
+                                                                 protocol::ServerId self) {
+  std::optional<protocol::Version> cutoff;
+  bool has_served_since = shard.find_member(self) != nullptr;
+  for (const protocol::OustedCopy& copy : shard.ousted) {
+    if (copy.server != self) continue;
+    cutoff = std::max(cutoff, copy.cutoff);
+    has_served_since = has_served_since || copy.phase != protocol::CopyPhase::kRolledBack;
+  }
+  const bool is_news = std::exchange(last_cutoff_, cutoff) != cutoff;
+  return is_news && !has_served_since && standing_ == Standing::kRestored ? cutoff : std::nullopt;
+}
+
 void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, protocol::ServerId self,
                                  Applied& applied) {
   // What a fill brought counts only once the copy is credited with it.
@@ -281,6 +295,7 @@ void ShardCopy::follow_set_aside(Lane& lane, const protocol::Shard& shard, proto
     if (copy.phase == protocol::CopyPhase::kRollingBack || is_recalled(copy))
       cutoff = std::max(copy.cutoff.value_or(protocol::Version{UINT64_MAX, UINT64_MAX}), saved_);
   }
+  if (const auto missed = find_missed_rollback(shard, self)) cutoff = std::max(*missed, saved_);
   if (credited) no_undo_through_ = std::max(no_undo_through_, pulled_unsaved_through_);
 
   if (!cutoff || !tables_ || no_undo_through_ > *cutoff) {
