@@ -24,6 +24,9 @@ Programs check scans and agents' pages in the same way, and ask the other copy. 
 - A snapshot's page ended at the hash of a corrupt object's key. Had the key been what changed, the next page would have skipped sound keys. It now ends just after the last sound key. `PairedReplies.AChangedKeyDoesNotMoveASnapshotsCursor` shows it.
 - A fill's cursor into the source's list of held or replaced writes counts entries in that process. It now starts again in a new shard epoch. This one was not reproduced.
 
+A digest named only its heap and shard, and goes to every coordinator. So `verify`, or the check before a server leaves, could take one from a walk that began before it asked. A digest now repeats a number from its request.
+One from a server of 0.7 has none, and is taken as before. `Digests.OfAnEarlierWalkDoNotVerifyAShard` shows it for `verify`, and the other use has no test of its own. It was never seen on a real pool.
+
 ## What a read may pull
 
 A fill can [take back a corrupt write](bugs/read-through-pulls-a-taken-back-corrupt-write-again.md), and a read then pulled it again.

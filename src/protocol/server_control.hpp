@@ -279,7 +279,8 @@ struct Allowance {
 struct WantDigest {
   HeapId heap = 0;
   ShardIndex shard = 0;
-  FARHEAP_MESSAGE(21, field<1>(heap), field<2>(shard))
+  std::uint64_t walk = 0;  // Names this request.
+  FARHEAP_MESSAGE(21, field<1>(heap), field<2>(shard), field<3>(walk))
 };
 
 struct Digest {
@@ -294,8 +295,15 @@ struct Digest {
   std::uint64_t objects = 0;  // Tombstones are left out of all three.
   std::uint64_t sum = 0;      // The wrapping sum of each object's key hash times (checksum | 2^32).
   std::uint64_t corrupt = 0;  // Objects that fail their checksum.
+  std::optional<std::uint64_t> walk;  // Empty from a server of 0.7.
+
+  /// Every coordinator gets each digest, which may be of a walk that began before its question.
+  bool answers(const WantDigest& want) const {
+    return heap == want.heap && shard == want.shard && walk.value_or(want.walk) == want.walk;
+  }
   FARHEAP_MESSAGE(22, field<1>(heap), field<2>(shard), field<3>(steady), field<4>(owner_epoch),
-                  field<5>(write_number), field<6>(objects), field<7>(sum), field<8>(corrupt))
+                  field<5>(write_number), field<6>(objects), field<7>(sum), field<8>(corrupt),
+                  field<9>(walk))
 };
 
 }  // namespace farheap::protocol

@@ -18,7 +18,8 @@ std::optional<ControlMessage> ModelServer::obey(const ControlMessage& message) {
     return RecordUpdate{records.at(want->heap)};
   }
   if (const auto* want = std::get_if<WantDigest>(&message)) {
-    return Digest{.heap = want->heap, .shard = want->shard, .steady = true};
+    const std::uint64_t walk = want->walk - (gives_earlier_digests ? 1 : 0);
+    return Digest{.heap = want->heap, .shard = want->shard, .steady = true, .walk = walk};
   }
   if (const auto* update = std::get_if<RecordUpdate>(&message); update && gets_records) {
     const auto held = records.find(update->record.heap);

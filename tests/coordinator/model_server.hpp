@@ -28,6 +28,7 @@ struct ModelServer {
   bool fills_take_space = false;  // Before they are done.
   bool has_room_for_tombstones = true;
   bool gets_records = true;
+  bool gives_earlier_digests = false;  // Each names another request than it was sent.
   std::optional<protocol::FlashReport> flash;
   std::vector<protocol::UnreachedPeer> unreached;
   bool sees_owners = false;

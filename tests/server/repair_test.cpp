@@ -69,11 +69,12 @@ class Repair : public ReplicaTest {
   }
 
   std::string digest(protocol::ServerId id) {
-    server(id).replica.on_control(protocol::WantDigest{kHeap, 0});
+    server(id).replica.on_control(protocol::WantDigest{kHeap, 0, 7});
     while (server(id).replica.work()) {
     }
     const auto& answer = std::get<protocol::Digest>(server(id).told.back());
     EXPECT_TRUE(answer.steady);
+    EXPECT_EQ(answer.walk, 7U);
     return protocol::encode_control(answer);
   }
 

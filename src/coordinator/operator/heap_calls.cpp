@@ -250,21 +250,22 @@ void OperatorDesk::Call::finish_import() {
 
 void OperatorDesk::Call::request_digests() {
   const Heap& heap = find_heap();
-  Comparison comparison{heap.id(), arguments_.at("shard").get<ShardIndex>(), pool_.now};
+  const auto shard = arguments_.at("shard").get<ShardIndex>();
+  Comparison comparison{want_digest(heap.id(), shard, pool_.now), pool_.now};
   const auto running = desk_.comparisons_.find(link_);
-  if (running != desk_.comparisons_.end() && running->second.heap == comparison.heap &&
-      running->second.shard == comparison.shard) {
+  if (running != desk_.comparisons_.end() && running->second.asked.heap == heap.id() &&
+      running->second.asked.shard == shard) {
     return;  // The call is being repeated.
   }
-  if (comparison.shard >= heap.record.shards.size()) {
+  if (shard >= heap.record.shards.size()) {
     throw Refusal(Verdict::kInvalid, "the heap has no such shard");
   }
-  for (const protocol::Member& member : heap.record.shards[comparison.shard].members) {
+  for (const protocol::Member& member : heap.record.shards[shard].members) {
     const Server& server = pool_.roster.at(member.server);
     if (!member.complete() || !server.up() || server.link == 0) continue;
-    if (doubts_copy(server, heap, comparison.shard)) continue;
+    if (doubts_copy(server, heap, shard)) continue;
     comparison.awaited[member.server] = server.link;
-    pool_.actions.send(server.link, protocol::WantDigest{heap.id(), comparison.shard});
+    pool_.actions.send(server.link, comparison.asked);
   }
   desk_.comparisons_[link_] = std::move(comparison);
   desk_.finish_comparisons();

@@ -52,8 +52,7 @@ void OperatorDesk::send_held_reply(std::uint64_t number) {
 void OperatorDesk::digest_arrived(const Server& server, const protocol::Digest& digest) {
   twin_checks_.digest_arrived(server, digest);
   for (auto& [link, comparison] : comparisons_) {
-    if (comparison.heap == digest.heap && comparison.shard == digest.shard &&
-        comparison.awaited.erase(server.id()) > 0) {
+    if (digest.answers(comparison.asked) && comparison.awaited.erase(server.id()) > 0) {
       comparison.digests[server.about.address] = digest;
     }
   }

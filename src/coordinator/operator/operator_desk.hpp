@@ -37,8 +37,7 @@ class OperatorDesk {
 
   /// The digests of one shard's copies, as they come in.
   struct Comparison {
-    HeapId heap = 0;
-    ShardIndex shard = 0;
+    protocol::WantDigest asked;
     Instant caller_told_at;
     std::map<ServerId, LinkId> awaited;               // With the link that each was asked on.
     std::map<std::string, protocol::Digest> digests;  // By address.

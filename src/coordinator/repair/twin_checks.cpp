@@ -71,14 +71,15 @@ void TwinChecks::ask(PartingWalks& round, const Server& server, HeapId heap, Sha
   if (std::exchange(round.round_at, pool_.now) != pool_.now) round.asked_in_round = 0;
   if (server.link == 0 || pool_.now < walks.ask_at || ++round.asked_in_round > kMostAwaited) return;
   if (std::exchange(walks.asked_on, server.link) == server.link) return;
-  pool_.actions.send(server.link, protocol::WantDigest{heap, index});
+  walks.asked = want_digest(heap, index, pool_.now);
+  pool_.actions.send(server.link, walks.asked);
 }
 
 void TwinChecks::digest_arrived(const Server& server, const protocol::Digest& digest) {
   for (auto& [id, leaver] : pool_.roster.servers()) {
     auto& copies = leaver.assigned.walks.by_copy;
     const auto found = copies.find({server.id(), digest.heap, digest.shard});
-    if (found == copies.end()) continue;
+    if (found == copies.end() || !digest.answers(found->second.asked)) continue;
     Walks& walks = found->second;
     walks.asked_on = 0;
     walks.ask_at = pool_.now + kWalkPause;

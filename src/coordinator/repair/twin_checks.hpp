@@ -14,6 +14,11 @@ namespace farheap::coordinator {
 bool has_mended(const Roster& roster, const Server& leaver, const Server& member, const Heap& heap,
                 ShardIndex index);
 
+/// Requests of one instant are as good as one, so the time names them.
+inline protocol::WantDigest want_digest(HeapId heap, ShardIndex index, Instant now) {
+  return {heap, index, static_cast<std::uint64_t>(now.time_since_epoch().count())};
+}
+
 class TwinChecks {
  public:
   explicit TwinChecks(Pool& pool) : pool_(pool) {}

@@ -38,6 +38,7 @@ enum class Liveness : std::uint8_t {
 /// What one copy's digests have shown.
 struct Walks {
   LinkId asked_on = 0;  // While one is awaited.
+  protocol::WantDigest asked;
   Instant ask_at;
   std::optional<std::uint64_t> corrupt;
   Instant first_at;  // When that count was first given, and last.

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "agents/registry.hpp"
+#include "protocol/server_control.hpp"
 #include "server/replica/heap_copy.hpp"
 #include "server/replica/outputs.hpp"
 
@@ -69,9 +70,13 @@ std::unique_ptr<Job> make_agent_job(Lane& lane, std::uint64_t id, Owner owner,
 std::unique_ptr<Job> make_count_job(Lane& lane, std::uint64_t id, Owner owner,
                                     const protocol::Count& request,
                                     const std::optional<Pulled>& pulled);
+/// What is said of a copy that cannot be walked.
+inline protocol::Digest empty_digest(const protocol::WantDigest& want) {
+  return {.heap = want.heap, .shard = want.shard, .walk = want.walk};
+}
 /// Its frame is an encoded `Digest`. The filler is given what it finds corrupt.
 std::unique_ptr<Job> make_digest_job(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap,
-                                     protocol::ShardIndex shard);
+                                     const protocol::WantDigest& request);
 
 /// Where an owner's read of a container goes, or why it is refused.
 struct Readable {

@@ -159,8 +159,8 @@ void Replica::follow(const std::shared_ptr<HeapCopy>& heap, const protocol::Heap
 void Replica::start_digest(const protocol::WantDigest& request) {
   const std::shared_ptr<HeapCopy> heap = holdings_.find(request.heap);
   if (!heap || request.shard >= heap->shard_count() ||
-      !jobs_.add(kCoordinators, 0, make_digest_job(lane_, filler_, heap, request.shard))) {
-    outputs_.tell_coordinators(protocol::Digest{.heap = request.heap, .shard = request.shard});
+      !jobs_.add(kCoordinators, 0, make_digest_job(lane_, filler_, heap, request))) {
+    outputs_.tell_coordinators(empty_digest(request));
   }
 }
 

@@ -306,14 +306,15 @@ class KeptJob final : public Job {
 
 class DigestJob final : public Job {
  public:
-  DigestJob(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap, protocol::ShardIndex shard)
+  DigestJob(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap,
+            const protocol::WantDigest& request)
       : Job(heap->store().budget()),
         filler_(filler),
         heap_(std::move(heap)),
-        shard_(heap_->shard(shard)),
+        shard_(heap_->shard(request.shard)),
         start_(shard_.progress()),
         walk_(lane, shard_, 0, 0),
-        digest_{.heap = heap_->id(), .shard = shard} {}
+        request_(request) {}
 
   std::optional<ReplyFrame> step() override {
     const TableMap* tables = shard_.readable();
@@ -333,8 +334,7 @@ class DigestJob final : public Job {
 
     const ShardCopy::Progress end = shard_.progress();
     if (tables == nullptr || has_more || end.generation != start_.generation) {
-      return protocol::encode_control(
-          protocol::Digest{.heap = digest_.heap, .shard = digest_.shard});
+      return protocol::encode_control(empty_digest(request_));
     }
     filler_.mend(heap_, digest_.shard, end.generation, std::move(damage_));
     digest_.steady = end.newest == start_.newest && end.newest <= end.saved;
@@ -352,7 +352,8 @@ class DigestJob final : public Job {
   ShardCopy::Progress start_;
   ShardWalk walk_;
   std::deque<Damage> damage_;
-  protocol::Digest digest_;
+  protocol::WantDigest request_;
+  protocol::Digest digest_ = empty_digest(request_);
 };
 
 }  // namespace
@@ -405,8 +406,8 @@ std::unique_ptr<Job> make_count_job(Lane& lane, std::uint64_t id, Owner owner,
 }
 
 std::unique_ptr<Job> make_digest_job(Lane& lane, Filler& filler, std::shared_ptr<HeapCopy> heap,
-                                     protocol::ShardIndex shard) {
-  return std::make_unique<DigestJob>(lane, filler, std::move(heap), shard);
+                                     const protocol::WantDigest& request) {
+  return std::make_unique<DigestJob>(lane, filler, std::move(heap), request);
 }
 
 }  // namespace farheap::server
