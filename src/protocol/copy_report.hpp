@@ -47,12 +47,15 @@ struct CopyReport {
   Epoch recorded_since = 0;
   /// It came from the disk, and serves nothing until it has been compared (restart.hpp).
   bool is_unchecked = false;
+  /// It is unchecked, its check is waived, and it seems to lack a saved write. Nothing could refill
+  /// it, so it counts as one from an old disk.
+  bool is_behind = false;
   std::optional<MissingCopy> missing;
 
   bool operator==(const CopyReport&) const = default;
   FARHEAP_NUMBERED_FIELDS(field<1>(idle_since), field<2>(rollback), field<3>(awaits_mend),
                           field<4>(is_out_of_room), field<5>(recorded_since),
-                          field<6>(is_unchecked), field<7>(missing))
+                          field<6>(is_unchecked), field<7>(missing), field<8>(is_behind))
 };
 
 struct ShardName {

@@ -14,6 +14,8 @@
 //   Its server never reports less than the briefing gave.
 // - Their copies pass only on the word of an owner or of a copy that has passed, unless the heap is
 //   sealed (sealed_heap.hpp).
+//
+// No copy that has loaded is called missing unless copies that have passed can refill it.
 #pragma once
 
 #include <map>
@@ -33,7 +35,7 @@ struct Briefing {
 };
 
 /// An operator has given up the holders that this copy could not be compared with. It passes if it
-/// is behind none of those that the shard still has at this epoch.
+/// is behind none of those that the shard still has at this epoch. It is kept even if it is.
 struct WaiveCheck {
   HeapId heap = 0;
   ShardIndex shard = 0;

@@ -23,12 +23,13 @@ bool is_at_hand(const Server& server, const Heap& heap, ShardIndex index) {
   return server.audible && !lacks_copy(server, heap, index);
 }
 
-/// For a shard that awaits a check: whether only old disks have copies that are yet to pass.
+/// For a shard that awaits a check: whether each copy that is yet to pass is old, or seems behind.
 bool rests_on_old_disks(Pool& pool, const Heap& heap, ShardIndex index) {
   return std::ranges::all_of(servers_in(heap.record.shards[index]), [&](ServerId id) {
     const Server& holder = pool.roster.at(id);
     return !is_at_hand(holder, heap, index) || !doubts_copy(holder, heap, index) ||
-           holder.latest.heaps_from_old_disk.contains(heap.id());
+           holder.latest.heaps_from_old_disk.contains(heap.id()) ||
+           holder.copy_report(heap.id(), index).is_behind;
   });
 }
 

@@ -42,7 +42,7 @@ void abandon_unloaded_copies(Pool& pool, Heap& heap);
 bool awaits_check(Pool& pool, const Heap& heap, ShardIndex index);
 
 /// For such a shard: gives up the copies that cannot be heard, so that the others pass without
-/// them. Call it until they have. If they are on old disks, that seals the heap.
+/// them. Call it until they have. If they are on old disks or seem behind, that seals the heap.
 void waive_check(Pool& pool, Heap& heap, ShardIndex index);
 
 }  // namespace farheap::coordinator

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.hpp"
 #include "protocol/sealed_heap.hpp"
 
 namespace farheap::server {
@@ -76,6 +77,7 @@ void Comparer::review() {
     const auto [heap, index] = name;
     if (!record || record->heap != heap) record = copy.heap->record();
     follow(copy, index, record);
+    copy.is_behind = false;
     if (copy.check) judge(copy, name);
     copy.heap->shard(index).set_cannot_pass(copy.is_old ||
                                             (copy.check && copy.check->has_heard_every_holder()));
@@ -93,7 +95,7 @@ void Comparer::list_doubts() {
     ShardCopy& shard = copy.heap->shard(index);
     const Standing standing = shard.standing();
     if (standing == Standing::kRestored && !copy.is_old) {
-      doubts[{heap, index}].is_unchecked = true;
+      doubts[{heap, index}] = {.is_unchecked = true, .is_behind = copy.is_behind};
     } else if (standing != Standing::kCurrent) {
       const auto record = copy.heap->record();
       const protocol::Epoch since = earliest_held(record->shards[index], holdings_.self());
@@ -146,8 +148,12 @@ void Comparer::judge(Copy& copy, const Name& name) {
       shard.mark_compared(copies, holdings_.self(), copy.check->extent());
       return copy.check.reset();
     case CopyCheck::Verdict::kOld:
+      FARHEAP_CHECK(copy.check->is_replaceable());
       copy.is_old = true;
       return copy.check.reset();
+    case CopyCheck::Verdict::kBehind:
+      copy.is_behind = true;
+      break;
     case CopyCheck::Verdict::kOpen:
       break;
   }

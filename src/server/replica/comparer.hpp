@@ -44,6 +44,7 @@ class Comparer {
     std::optional<CopyCheck> check;
     std::uint64_t generation = 0;  // At the last review. A record may have ended the copy since.
     bool is_old = false;
+    bool is_behind = false;  // At the last review.
     std::set<protocol::ServerId> asked;
     std::map<protocol::ServerId, TailPull> pulls;
     Instant ask_at;

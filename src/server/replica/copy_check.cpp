@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "protocol/returned_copy.hpp"
@@ -218,7 +219,7 @@ CopyCheck::Verdict CopyCheck::weigh_watermark(const Doubt& doubt,
         own_.extent.since == 0 && own_.extent.earlier_newest >= other.last_saved;
     return was_pulled || is_settled(doubt) ? Verdict::kSound : weigh_undated(other);
   }
-  return other.saved_in < doubt.until ? Verdict::kOld : Verdict::kSound;
+  return other.saved_in < doubt.until ? Verdict::kBehind : Verdict::kSound;
 }
 
 CopyCheck::Verdict CopyCheck::weigh_first_word(const Doubt& doubt,
@@ -232,15 +233,15 @@ CopyCheck::Verdict CopyCheck::weigh_first_word(const Doubt& doubt,
 CopyCheck::Verdict CopyCheck::weigh_undated(const protocol::Extent& other) const {
   const auto word_of = [&](ServerId holder) {
     const Epoch end = end_of_other_span(holder, other.undated_before);
-    if (end == 0) return Verdict::kOld;
+    if (end == 0) return Verdict::kBehind;
     const auto answer = answers_.find(holder);
     if (answer == answers_.end()) return Verdict::kOpen;
     const protocol::CopyState& state = answer->second.state;
     const Version newest = end > state.extent.since ? std::max(state.newest, state.extent.through)
                                                     : state.extent.earlier_newest;
-    return newest >= other.last_saved ? Verdict::kSound : Verdict::kOld;
+    return newest >= other.last_saved ? Verdict::kSound : Verdict::kBehind;
   };
-  Verdict best = Verdict::kOld;
+  Verdict best = Verdict::kBehind;
   for (const protocol::Member& member : shard_.members)
     best = std::min(best, word_of(member.server));
   for (const protocol::OustedCopy& copy : shard_.ousted)
@@ -251,13 +252,13 @@ CopyCheck::Verdict CopyCheck::weigh_undated(const protocol::Extent& other) const
 CopyCheck::Verdict CopyCheck::verdict_when_waived() const {
   if (!has_heard_every_twin()) return Verdict::kOpen;
   const bool takes_any_proof = trust_ == Trust::kRecent;
-  Verdict worst = takes_any_proof && is_behind_owner() ? Verdict::kOld : Verdict::kSound;
+  Verdict worst = takes_any_proof && is_behind_owner() ? Verdict::kBehind : Verdict::kSound;
   if (trust_ == Trust::kOld ||
       !std::ranges::all_of(awaited_, [this](ServerId id) { return answers_.contains(id); }))
     worst = std::max(worst, Verdict::kOpen);
   for (const Doubt& doubt : doubts_) {
     for (const auto& [holder, answer] : answers_) {
-      if (!takes_any_proof && !has_no_less_to_clone(holder)) continue;
+      if (!takes_any_proof && !has_more_to_clone(holder)) continue;
       const protocol::Extent& other = answer.state.extent;
       worst = std::max({worst, weigh_watermark(doubt, other), weigh_first_word(doubt, other)});
     }
@@ -270,11 +271,15 @@ bool CopyCheck::is_complete(ServerId holder) const {
   return member != nullptr && member->complete();
 }
 
-// The record's word is not enough, since an old disk may be from before its fill had ended.
-bool CopyCheck::has_no_less_to_clone(ServerId holder) const {
+// The record's word is not enough, since an old disk may be from before its fill had ended. The
+// order is total, so that no two copies wait for each other.
+bool CopyCheck::has_more_to_clone(ServerId holder) const {
   const protocol::CopyState& other = answers_.at(holder).state;
+  const auto rank = [](const protocol::Extent& extent, ServerId id) {
+    return std::tuple(extent.since == 0, extent.last_saved, id);
+  };
   return is_complete(holder) &&
-         (other.is_checked || other.extent.since == 0 || own_.extent.since != 0);
+         (other.is_checked || rank(other.extent, holder) > rank(own_.extent, self_));
 }
 
 bool CopyCheck::is_replaceable() const {
@@ -319,8 +324,9 @@ CopyCheck::Verdict CopyCheck::verdict() const {
   const auto settled = [this](const Doubt& doubt) { return is_settled(doubt); };
   if (std::ranges::all_of(doubts_, settled)) return Verdict::kSound;
   // An old copy stays until another has passed, which may need its word to do so.
-  if (is_replaceable() && shard_.find_member(self_) != nullptr) return Verdict::kOld;
-  return is_waived_ ? verdict_when_waived() : Verdict::kOpen;
+  const Verdict kept = is_waived_ ? verdict_when_waived() : Verdict::kOpen;
+  const bool may_go = kept == Verdict::kBehind || shard_.find_member(self_) != nullptr;
+  return may_go && is_replaceable() ? Verdict::kOld : kept;
 }
 
 protocol::Extent CopyCheck::extent() const {

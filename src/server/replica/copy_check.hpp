@@ -6,9 +6,9 @@
 // that was saved in it. A disk that is known to be old takes that word only from a copy that has
 // passed, and no waiver passes it. Any other lacks a second's writes at most, and takes any word.
 //
-// Proof that a copy is behind has it emptied. If the heap is sealed, or is about to be, the copy
-// may be all that is left to clone. So only a complete member's proof counts then, and a whole copy
-// does not make way for a part of one.
+// A copy is emptied only if copies that have passed can refill it. Proof that it is behind is an
+// inference, so by itself it only has the heap sealed. The copy may then be all that is left to
+// clone, and makes way only for a complete member that has more.
 #pragma once
 
 #include <map>
@@ -24,7 +24,12 @@ namespace farheap::server {
 class CopyCheck {
  public:
   /// From the best to the worst.
-  enum class Verdict : std::uint8_t { kSound, kOpen, kOld };
+  enum class Verdict : std::uint8_t {
+    kSound,
+    kOpen,
+    kBehind,  // It is kept, and a waiver passes it only once the heap is sealed.
+    kOld,     // It is to be refilled.
+  };
   enum class Trust : std::uint8_t {
     kRecent,
     kOld,     // Its disk is known to be old.
@@ -55,6 +60,9 @@ class CopyCheck {
   void note_broken_link(protocol::ServerId holder);
 
   Verdict verdict() const;
+  /// Whether copies that have passed can refill it, and no answer that is still to come could save
+  /// it.
+  bool is_replaceable() const;
   /// If so, an open verdict stays open until an owner or the leader acts.
   bool has_heard_every_holder() const;
   /// The copy's own, with the tails that it has merged.
@@ -100,10 +108,7 @@ class CopyCheck {
   Verdict weigh_undated(const protocol::Extent& other) const;
   Verdict verdict_when_waived() const;
   bool is_complete(protocol::ServerId holder) const;
-  bool has_no_less_to_clone(protocol::ServerId holder) const;
-  /// Whether copies that have passed can refill it, and no answer that is still to come could save
-  /// it.
-  bool is_replaceable() const;
+  bool has_more_to_clone(protocol::ServerId holder) const;
   bool has_nothing_to_add(protocol::ServerId holder) const;
   bool has_heard_every_twin() const;
 

@@ -100,6 +100,7 @@ void Reporter::add_standing(protocol::Heartbeat& beat) const {
   beat.is_restarting = !doubts;
   for (const auto& [name, doubt] : doubts.value_or(protocol::CopyReports{})) {
     beat.copies[name].is_unchecked = doubt.is_unchecked;
+    beat.copies[name].is_behind = doubt.is_behind;
     beat.copies[name].missing = doubt.missing;
   }
   for (const auto& [heap, last] : reported_) {

@@ -1,7 +1,6 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -51,7 +50,7 @@ CopyCheck::Verdict judge_empty_substitute(const protocol::Extent& of_member) {
 
 TEST(SubstitutesCheck, APulledWatermarkCountsOnlyIfItWasSavedInTheSpan) {
   for (const auto& [saved_in, verdict] :
-       {std::pair(6U, CopyCheck::Verdict::kSound), std::pair(7U, CopyCheck::Verdict::kOld)}) {
+       {std::pair(6U, CopyCheck::Verdict::kSound), std::pair(7U, CopyCheck::Verdict::kBehind)}) {
     protocol::Extent member;
     member.note_page({1, 5}, 10, {saved_in, protocol::Version{1, 5}});
     EXPECT_EQ(judge_empty_substitute(member), verdict);
@@ -72,7 +71,7 @@ protocol::Extent rejoined_with(std::uint64_t newest) {
 }
 
 constexpr std::array kVerdictsByNewest{std::pair(5U, CopyCheck::Verdict::kSound),
-                                       std::pair(4U, CopyCheck::Verdict::kOld)};
+                                       std::pair(4U, CopyCheck::Verdict::kBehind)};
 
 TEST(SubstitutesCheck, AnUndatedWatermarkCountsOnlyIfNoOtherSpanHasItsWrite) {
   for (const auto& [newest, verdict] : kVerdictsByNewest) {
@@ -112,10 +111,11 @@ protocol::Extent substitute_after(std::uint64_t saved) {
 }
 
 /// The verdict of `accept-loss` on that copy, once the check has pulled the substitute's tail.
-CopyCheck::Verdict judge_last_copy(const protocol::Extent& own,
-                                   const protocol::Extent& substitute) {
+CopyCheck::Verdict judge_last_copy(const protocol::Extent& own, const protocol::Extent& substitute,
+                                   CopyCheck::Trust trust = CopyCheck::Trust::kRecent) {
   CopyCheck check({.epoch = 30, .members = {{1}, {2, 21}}}, 1, {own, own.last_saved, {2, 11}}, 29);
   check.hear(2, {substitute, substitute.last_saved, {2, 11}, true});
+  check.set_trust(trust);
   check.waive();
   return check.verdict();
 }
@@ -125,30 +125,56 @@ TEST(LastCopysCheck, CountsTheWritesThatFollowedItsFillThoughNoWatermarkDid) {
 }
 
 TEST(LastCopysCheck, CountsNoPulledTailAndNoWriteAfterAGap) {
-  EXPECT_EQ(judge_last_copy(filled_and_sent({}), substitute_after(2)), CopyCheck::Verdict::kOld);
-  EXPECT_EQ(judge_last_copy(filled_and_sent({3}), substitute_after(2)), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_last_copy(filled_and_sent({}), substitute_after(2)), CopyCheck::Verdict::kBehind);
+  EXPECT_EQ(judge_last_copy(filled_and_sent({3}), substitute_after(2)),
+            CopyCheck::Verdict::kBehind);
 }
 
-// Expected to fail: journal/bugs/accept-loss-empties-a-copy-with-no-watermark.md.
-TEST(LastCopysCheck, KnownBugMissesTheWritesAfterAFirstWatermarkThatLags) {
+void expect_kept_for_a_clone(const protocol::Extent& own, const protocol::Extent& substitute) {
+  EXPECT_NE(judge_last_copy(own, substitute), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_last_copy(own, substitute, CopyCheck::Trust::kSealed),
+            CopyCheck::Verdict::kSound);
+}
+
+TEST(LastCopysCheck, KeepsACopyWithWritesAfterAFirstWatermarkThatLags) {
   protocol::Extent own = filled_and_sent({2, 3});
   own.note_watermark({2, 2}, 17);
   own.note_writes({2, 4}, {2, 4});
   EXPECT_EQ(judge_last_copy(own, substitute_after(3)), CopyCheck::Verdict::kSound);
-  const CopyCheck::Verdict verdict = judge_last_copy(own, substitute_after(4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, CopyCheck::Verdict::kSound), "verdict");
+  expect_kept_for_a_clone(own, substitute_after(4));
 }
 
-// Expected to fail: the same file. The write is saved once the substitute has it too.
-TEST(LastCopysCheck, KnownBugMissesAWriteThatWasSavedAfterTheSubstituteCame) {
+// The write is saved once the substitute has it too.
+TEST(LastCopysCheck, KeepsACopyWithAWriteThatWasSavedAfterTheSubstituteCame) {
   protocol::Extent own = filled_and_sent({2});
   own.sure_in = 21;
   protocol::Extent substitute{.since = 21};
   substitute.note_sent(2, 21);
   substitute.note_writes({2, 2}, {2, 2});
   substitute.note_watermark({2, 2}, 21);
-  const CopyCheck::Verdict verdict = judge_last_copy(own, substitute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, CopyCheck::Verdict::kSound), "verdict");
+  expect_kept_for_a_clone(own, substitute);
+}
+
+TEST(SealedCheck, OfTwoUnfinishedFillsThatProveEachOtherBehindOneIsKept) {
+  const auto unfinished = [](std::uint64_t saved) {
+    protocol::CopyState state = state_with(saved, saved);
+    state.extent.since = state.extent.sure_in = state.extent.saved_in = 5;
+    state.is_checked = false;
+    return state;
+  };
+  const auto judge = [](protocol::ServerId self, const protocol::CopyState& own,
+                        const protocol::CopyState& other) {
+    CopyCheck check({.epoch = 20, .members = {{1}, {2}}}, self, own, 20);
+    check.hear(3 - self, other);
+    check.set_trust(CopyCheck::Trust::kSealed);
+    check.waive();
+    return check.verdict();
+  };
+  protocol::CopyState further = unfinished(6);
+  EXPECT_EQ(judge(1, further, unfinished(5)), CopyCheck::Verdict::kSound);
+  EXPECT_EQ(judge(2, unfinished(5), further), CopyCheck::Verdict::kBehind);
+  further.is_checked = true;
+  EXPECT_EQ(judge(2, unfinished(5), further), CopyCheck::Verdict::kOld);
 }
 
 /// The check of that substitute, when a second came after it, and then the member.
@@ -184,7 +210,7 @@ TEST(SubstitutesCheck, AnUndatedWatermarkWaitsForAHolderWithNoDiskToo) {
   check.waive();
   EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOpen);
   check.hear(4, {.extent = {.since = 10}, .newest = {1, 4}});
-  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kBehind);
 }
 
 TEST(SubstitutesCheck, AWaiverWaitsForAHolderWithNoDiskWhoseLinkBreaks) {
@@ -197,28 +223,28 @@ TEST(SubstitutesCheck, AWaiverWaitsForAHolderWithNoDiskWhoseLinkBreaks) {
   protocol::Extent member;
   member.note_page({1, 5}, 10, {7, protocol::Version{1, 5}});
   check.hear(1, {member, member.last_saved, member.last_saved, true});
-  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(check.verdict(), CopyCheck::Verdict::kBehind);
 }
 
 TEST(SubstitutesCheck, AnUndatedPageLeavesAKnownDateAlone) {
   protocol::Extent member{.since = 13};
   member.note_page({1, 5}, 13, {.epoch = 8, .is_exact = true});
   member.note_page({1, 5}, 13, kNoDate);
-  EXPECT_EQ(check_first_of_two_substitutes(member).verdict(), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(check_first_of_two_substitutes(member).verdict(), CopyCheck::Verdict::kBehind);
 }
 
 TEST(SubstitutesCheck, ANewOwnersLevellingDoesNotDateTheLastOwnersWatermark) {
   protocol::Extent member = rejoined_with(4);
   member.note_sent(2, 10);
   member.note_page({1, 5}, 10, {.epoch = 8, .is_exact = true});
-  EXPECT_EQ(judge_empty_substitute(member), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_empty_substitute(member), CopyCheck::Verdict::kBehind);
 }
 
 TEST(SubstitutesCheck, TheSourcesDateDoesNotCoverItsTail) {
   protocol::Extent member;
   member.note_watermark({1, 6}, 10);
   member.note_page({1, 5}, 10, {6, protocol::Version{1, 5}});
-  EXPECT_EQ(judge_empty_substitute(member), CopyCheck::Verdict::kOld);
+  EXPECT_EQ(judge_empty_substitute(member), CopyCheck::Verdict::kBehind);
 }
 
 TEST(CopyCheck, AWatermarkThatAPageBringsFirstStillShowsAnOldDisk) {
@@ -258,7 +284,7 @@ TEST(CopyCheck, AFillAfterALentSpanMustBeRemembered) {
   EXPECT_EQ(judge_rejoined_disk({.epoch = 20,
                                  .members = {{1, 18}, {3, 20}},
                                  .ousted = {{1, 15, 17}, {1, 13, 17}, {2, 0, 17}}}),
-            CopyCheck::Verdict::kOld);
+            CopyCheck::Verdict::kBehind);
 }
 
 TEST(CopyCheck, WithNoCompleteMemberAFillingOneMergesAnOustedTail) {

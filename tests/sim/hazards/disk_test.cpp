@@ -674,17 +674,18 @@ TEST_F(Disks, AnOustedCopyFinishesTheRepairAfterItsRestart) {
   read_each_copy();
 }
 
-TEST_F(Disks, AnOperatorCannotAcceptACopyThatTheOwnerKnowsToBeOld) {
+TEST_F(OldDisks, GiveOnlyACloneIfNobodyButTheOwnerKnows) {
   start_with(6);
   const std::size_t old = holder(0, 0);
+  earlier = stored(old, 0);
   const SimulatedDisk::Image image = sim.disk(old)->image();
   put(0);
   sim.give_disk(holder(0, 1));
   go_back(old, image);
   sim.start_server(old);
   EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kUnavailable);
-  sim.accept_loss();
-  EXPECT_TRUE(eventually([&] { return shard(0).lost; }));
+  ASSERT_TRUE(sim.give_up_lost_disks());
+  expect_only_a_clone();
 }
 
 TEST_F(Disks, CopiesThatGotTheLastSaveByAFillDoNotSeemOldToTheOwner) {

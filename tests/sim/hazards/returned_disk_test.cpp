@@ -48,6 +48,13 @@ class ReturnedDisk : public LastCopy {
       heal();
     }
   }
+
+  void expect_sealed_with_its_copy() {
+    EXPECT_FALSE(sim.record().shards[0].lost);
+    ASSERT_TRUE(sim.give_up_lost_disks());
+    EXPECT_TRUE(protocol::is_sealed(sim.record()));
+    EXPECT_FALSE(sim.record().shards[0].lost);
+  }
 };
 
 TEST_F(ReturnedDisk, PassesAfterAStopThoughTheHeapWasOpenedMeanwhile) {
@@ -69,17 +76,12 @@ TEST_F(ReturnedDisk, PassesAfterAStopThoughTheHeapWasOpenedMeanwhile) {
 
 TEST_F(ReturnedDisk, IsOldIfItLacksItsSubstitutesFirstWatermark) {
   accept_one_behind_its_substitute(/*is_known_to_be_old=*/false);
-  sim.model.excuse_loss(0);
-  reopen();
-  EXPECT_EQ(await(owner->read_by_stream(0)), Outcome::kDataLost);
+  expect_sealed_with_its_copy();
 }
 
-TEST_F(ReturnedDisk, ThatIsKnownToBeOldSealsItsHeapInstead) {
+TEST_F(ReturnedDisk, ThatIsKnownToBeOldSealsItsHeapToo) {
   accept_one_behind_its_substitute(/*is_known_to_be_old=*/true);
-  EXPECT_FALSE(sim.record().shards[0].lost);
-  ASSERT_TRUE(sim.give_up_lost_disks());
-  EXPECT_TRUE(protocol::is_sealed(sim.record()));
-  EXPECT_FALSE(sim.record().shards[0].lost);
+  expect_sealed_with_its_copy();
 }
 
 TEST_F(ReturnedDisk, ThatCannotPassDoesNotHoldUpALostShardsReturn) {

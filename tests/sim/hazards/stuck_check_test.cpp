@@ -60,7 +60,7 @@ TEST(StuckCheck, AnOustedCopyNeedsNoWordOnEpochsThatCanOnlyBePulledFromTheMember
 
 TEST(StuckCheck, AnAcceptedLossKeepsACopyWhoseFillBroughtTheLastSavedWrite) {
   for (const auto& [pulled, verdict] :
-       {std::pair(18U, CopyCheck::Verdict::kSound), std::pair(17U, CopyCheck::Verdict::kOld)}) {
+       {std::pair(18U, CopyCheck::Verdict::kSound), std::pair(17U, CopyCheck::Verdict::kBehind)}) {
     protocol::Shard shard{.epoch = 20, .members = {{1, 15}, {2, 13}}};
     shard.ousted = {{1, 0, 15}};
     protocol::CopyState own = away_since(8, 15);
