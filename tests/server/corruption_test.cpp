@@ -62,6 +62,18 @@ class Damaged : public ReplicaTest {
     return sound ? std::string(value) : "corrupt";
   }
 
+  std::string datagram_verdict(protocol::ServerId id, const std::string& key) {
+    std::string value = "corrupt";
+    return owner_at(id).read_datagram(key, &value) == protocol::ReadStatus::kAbsent ? "absent"
+                                                                                    : value;
+  }
+
+  /// As `verify` has it done.
+  void scrub(protocol::ServerId id) {
+    server(id).replica.on_control(protocol::WantDigest{kHeap, 0});
+    run_for(1s);
+  }
+
   /// How many keys a scan lists. Empty if it is refused for a corrupt key.
   std::optional<std::size_t> listed(protocol::ServerId id) {
     TestOwner owner = owner_at(id);
@@ -203,6 +215,119 @@ TEST_F(Damaged, ARepairWithNoSoundCopyCarriesTheDamage) {
   EXPECT_EQ(verdict(3, "key8"), "value");
   EXPECT_EQ(verdict(3, "key9"), "corrupt");
   EXPECT_EQ(verdict(3, "key10"), "absent");
+}
+
+TEST_F(Damaged, AnObjectThatCannotBeToldFromItsSuccessorIsMended) {
+  for (const char* key : {"key7", "key8"}) {
+    spoil_value(2, key);
+    spoil_key(2, key);
+  }
+  save({1, 2}, {{"key7", "newer"}, {"key8"}});
+  EXPECT_EQ(verdict(2, "key8"), "absent");
+  scrub(2);
+  EXPECT_EQ(listed(2), kKeys - 1);
+  EXPECT_EQ(verdict(2, "key7"), "newer");
+  EXPECT_EQ(used_bytes(2), used_bytes(1));
+  EXPECT_EQ(tombstones(2), 0U);
+}
+
+TEST_F(Damaged, AStrayStaysWhileItsSuccessorMayBeTakenBack) {
+  for (const protocol::ServerId id : {1, 2}) {
+    spoil_value(id, "key7");
+    if (id == 2) spoil_key(id, "key7");
+    ASSERT_EQ(owner_at(id).write(kKeys + 1, {{"key7", "unsaved"}}, kKeys), DataStatus::kOk);
+  }
+  scrub(2);
+  EXPECT_EQ(listed(2), std::nullopt);
+}
+
+/// Server 1 misses a change to a key, and catches up from server 2, where neither the key nor the
+/// checksum of that change is sound. Server 3 has it sound, but is paused.
+class DamagedInACatchUp : public Damaged {
+ protected:
+  void catch_up_past(const Change& change) {
+    shard().ousted = {{1, 0, record.epoch + 1}};
+    set_members({{2}, filling(3, 2)});
+    publish();
+    run_for(2s);
+    set_members({{2}, {3}});
+    publish();
+    save({2, 3}, {change});
+    const Object& object = stored(2, change.key);
+    Write spoilt{
+        .hash = protocol::key_hash(protocol::container_seed(kHeap, kContainer), change.key),
+        .key = change.key,
+        .value = change.value ? "wrong" : "",
+        .version = object.version(),
+        .checksum = object.checksum() + 1,
+        .erased = !change.value};
+    Holdings& holdings = server(2).holdings;
+    holdings.find(kHeap)
+        ->shard(0)
+        .held()
+        ->find(kContainer)
+        ->merge(holdings.store().lane(0), spoilt, true);
+    spoil_key(2, change.key);
+    server(3).paused = true;
+    shard().ousted.push_back({3, 0, record.epoch + 1});
+    set_members({{2}, filling(1, 2)});
+    publish({1, 2});
+    run_for(5s);
+    ASSERT_EQ(fill_state(1), FillState::kDone);
+    shard().ousted.erase(shard().ousted.begin());
+    set_members({{2}, {1}});
+    publish({1, 2});
+  }
+
+  void expect_no_answer_from_server_1() {
+    EXPECT_EQ(verdict(1, "key7"), "corrupt");
+    EXPECT_EQ(datagram_verdict(1, "key7"), "corrupt");
+    EXPECT_EQ(listed(1), std::nullopt);
+    EXPECT_EQ(owner_at(1).status_of(protocol::Count{0, kContainer}), DataStatus::kNotServed);
+    EXPECT_EQ(verdict(1, "key8"), "value");
+  }
+
+  void give_up_server_2() {
+    shard().ousted.clear();
+    set_members({{3}, {1}});
+    server(3).paused = false;
+    publish({1, 3});
+    run_for(1s);
+    scrub(1);
+  }
+};
+
+TEST_F(DamagedInACatchUp, AnOverwriteHidesTheOlderValueUntilItIsMended) {
+  catch_up_past({"key7", "newer"});
+  expect_no_answer_from_server_1();
+  give_up_server_2();
+  EXPECT_EQ(verdict(1, "key7"), "newer");
+  EXPECT_EQ(listed(1), kKeys);
+  EXPECT_EQ(used_bytes(1), used_bytes(3));
+}
+
+TEST_F(DamagedInACatchUp, SoDoesAnErasureThatTheTwinThenForgets) {
+  catch_up_past({"key7"});
+  expect_no_answer_from_server_1();
+  shard().ousted.clear();
+  set_members({{3}, {4}});
+  server(3).paused = false;
+  publish({3});
+  server(1).paused = true;
+  run_for(1s);
+  ASSERT_EQ(tombstones(3), 0U);
+  server(1).paused = false;
+  give_up_server_2();
+  EXPECT_EQ(verdict(1, "key7"), "absent");
+  EXPECT_EQ(listed(1), kKeys - 1);
+  EXPECT_EQ(used_bytes(1), used_bytes(3));
+}
+
+TEST_F(DamagedInACatchUp, ALaterWriteIsServedAtOnce) {
+  catch_up_past({"key7", "newer"});
+  save({1, 2}, {{"key7", "newest"}});
+  EXPECT_EQ(verdict(1, "key7"), "newest");
+  EXPECT_EQ(datagram_verdict(1, "key7"), "newest");
 }
 
 /// Server 3 is filled from server 2 alone, and then set aside.

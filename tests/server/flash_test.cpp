@@ -354,6 +354,15 @@ TEST_F(Flash, AStubWithTwoFlippedBitsInItsKeyTakesNoOtherKey) {
   EXPECT_EQ(table.find(table.hash_of(other), other), nullptr);
 }
 
+TEST_F(Flash, AStubWithACorruptKeyDoesNotOutliveItsErasure) {
+  save({{"key", std::string(256, 'v')}});
+  ASSERT_TRUE(stored("key").spilled());
+  *const_cast<char*>(stored("key").key().data()) ^= 0x55;  // NOLINT(*-const-cast)
+  save({{"key", std::nullopt}});
+  run_for(1s);
+  EXPECT_FALSE(first_.ask_for<protocol::ReadResult>(protocol::Read{0, kContainer, "key"}).object);
+}
+
 class FullFlash : public Flash {
  protected:
   FullFlash() : Flash({.file_bytes = kMiB}) {}

@@ -129,7 +129,7 @@ std::optional<std::string> TestOwner::read(const std::string& key,
   return result.object ? std::optional(std::string(result.object->value)) : std::nullopt;
 }
 
-protocol::ReadStatus TestOwner::read_datagram(const std::string& key) {
+protocol::ReadStatus TestOwner::read_datagram(const std::string& key, std::string* sound_value) {
   std::array<char, protocol::kMaxReadRequestBytes> buffer{};
   protocol::ReadRequestBuilder request(buffer);
   EXPECT_TRUE(request.add(kContainer, key));
@@ -145,6 +145,10 @@ protocol::ReadStatus TestOwner::read_datagram(const std::string& key) {
   protocol::ReadReplyParser reply(reads.answer(0, {}));
   protocol::ReadItem item;
   EXPECT_TRUE(reply.next(item));
+  if (sound_value != nullptr &&
+      item.checksum == protocol::object_checksum(hello.heap, kContainer, key, item.value)) {
+    *sound_value = item.value;
+  }
   return item.status;
 }
 

@@ -95,7 +95,8 @@ class TestOwner {
   protocol::DataStatus write(std::uint64_t first_number, const std::vector<Change>& changes,
                              std::uint64_t saved = 0);
   std::optional<std::string> read(const std::string& key, protocol::ContainerId = kContainer);
-  protocol::ReadStatus read_datagram(const std::string& key);
+  /// It sets `sound_value` only if the checksum fits.
+  protocol::ReadStatus read_datagram(const std::string& key, std::string* sound_value = nullptr);
   std::map<std::string, std::optional<std::string>> tail();
   void hang_up();
 

@@ -240,9 +240,8 @@ class AgentJob final : public Job {
   }
 
   void feed_scanned(Table* table) {
-    walk_.step(table, [this](const HashedObject& found) {
-      if (!found.stray || found.object->erased())
-        return feed(found.hash, *found.object) && !page_full();
+    walk_.step(table, [this, table](const HashedObject& found) {
+      if (!table->blocks_listing(found)) return feed(found.hash, *found.object) && !page_full();
       met_stray_ = !walk_.end_before(found);
       return false;
     });

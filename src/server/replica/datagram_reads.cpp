@@ -60,7 +60,8 @@ void DatagramReads::find_objects() {
     Wanted& wanted = fresh[i];
     if (lookup.table == nullptr) continue;
     const Object* object = lookup.object;
-    if (object == nullptr || !are_same_key(object->key(), wanted.key))
+    if (object == nullptr || !are_same_key(object->key(), wanted.key) ||
+        lookup.table->has_had_strays())
       object = lookup.table->find_or_stray(lookup.hash, wanted.key);
     if (object == nullptr) continue;
     // In place, since a copy of the header would wait for the stores that made it.
@@ -126,11 +127,11 @@ void DatagramReads::add_item(protocol::ReadReplyBuilder& reply, std::size_t numb
   const auto& [container, key, shard, tables, object, is] = wanted_[number];
   if (tables == nullptr) {
     reply.add_status(ReadStatus::kNotServed);
-  } else if (object == nullptr || is.erased) {
-    reply.add_status(ReadStatus::kAbsent);
-  } else if (!are_same_key(object->key(is), key)) {
+  } else if (object != nullptr && !are_same_key(object->key(is), key)) {
     // So that the owner has it mended.
     reply.add_found(stand_in_checksum(lookups_[number].hash), {});
+  } else if (object == nullptr || is.erased) {
+    reply.add_status(ReadStatus::kAbsent);
   } else if (is.value_bytes > protocol::kMaxDatagramValueBytes) {
     reply.add_too_large(is.value_bytes);
   } else if (is.spilled) {

@@ -1,6 +1,7 @@
 #include "server/replica/page_merger.hpp"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/check.hpp"
@@ -218,10 +219,20 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   bool is_all_sound = true;
   std::optional<protocol::StoredObject> newest;
   bool has_sound_successor = false;
+  std::set<protocol::Version> versions;
+  // An unsaved write or drop may yet be taken back, so the page must show what it has replaced.
+  bool lacks_replaced = false;
+  bool has_drop = false;
   while (page.has_objects()) {
     protocol::StoredObject object;
     if (!page.next(object)) return DataStatus::kBadRequest;
-    if (object.version == protocol::Version{}) continue;
+    if (object.version == protocol::Version{}) {
+      lacks_replaced = false;
+      continue;
+    }
+    versions.insert(object.version);
+    lacks_replaced = lacks_replaced || object.version > page.saved();
+    has_drop = has_drop || object.container != damage.container;
     const bool sound = run_.add(*fill.heap, fill.shard, write_of(object)) && is_sound(run_.last());
     is_all_sound = is_all_sound && sound;
     if (!newest || object.version > newest->version) {
@@ -256,6 +267,11 @@ DataStatus PageMerger::mend(Fill& fill, PageDecoder page, std::optional<std::uin
   // The owner has sent that write to this member too, so it may as well arrive now.
   const bool is_superseded = fill.only_mends && fill.twins.back().complete && has_sound_successor;
   if (!is_whole_answer || next_hash || !(is_all_sound || is_superseded)) return DataStatus::kOk;
+  if (fill.twins.back().complete && is_all_sound && !lacks_replaced && !has_drop &&
+      damage.version <= page.saved()) {
+    book(fill.heap, fill.shard, copy.remove_stray(lane_, fill.generation, damage, versions));
+  }
+  upkeep_.offer(fill.heap, fill.shard);
   if (fill.only_mends || !fill.twins.back().complete) {
     if (page.saved() < damage.version)
       fill.unsaved_in.emplace(0, marks & ~(PullStretch::kOnlyPulled | kCannotPass));

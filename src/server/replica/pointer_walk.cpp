@@ -71,7 +71,8 @@ std::size_t PointerWalk::finish(HeapCopy& heap, protocol::ReadReplyBuilder& repl
     const Lookup& lookup = lookups_[next];
     if (lookup.table == nullptr) continue;
     const Object* object = lookup.object;
-    if (object == nullptr || !are_same_key(object->key(), step.key()))
+    if (object == nullptr || !are_same_key(object->key(), step.key()) ||
+        lookup.table->has_had_strays())
       object = lookup.table->find_or_stray(lookup.hash, step.key());
     if (!is_at_hand(object, step.key())) continue;
     const protocol::FollowedObject found{step.from, step.number, object->checksum(),

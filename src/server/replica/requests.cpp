@@ -370,6 +370,11 @@ void Replica::serve(const Call& call, const protocol::Read& read) {
   counts_.objects_read.add(1);
   if (!owner.heap->is_owner(owner.epoch)) {
     refuse(call, DataStatus::kFenced);
+  } else if (object != nullptr && object->erased() && object->key() != read.key) {
+    reply(call, protocol::ReadResult{protocol::StoredObject{.container = read.container,
+                                                            .version = object->version(),
+                                                            .checksum = stand_in_checksum(hash),
+                                                            .key = read.key}});
   } else if (object == nullptr || object->erased()) {
     reply(call, protocol::ReadResult{});
   } else {

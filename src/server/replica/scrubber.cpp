@@ -88,7 +88,7 @@ bool Scrubber::is_intact(const HashedObject& found) {
   const Object& object = *found.object;
   counts_.scrubbed_bytes.add(object.footprint());
   count_work(object.footprint() - object.value_bytes());
-  if (object.erased()) return true;
+  if (object.erased()) return !found.stray;
   std::uint32_t checksum = protocol::object_checksum(found.hash, {});
   object.visit_value([&](std::string_view part) {
     for (std::size_t at = 0; at < part.size(); at += kScrubbedBetweenLooks) {

@@ -237,6 +237,10 @@ class ShardCopy {
   /// Replaces that version, if it is still held corrupt, with another copy's.
   Applied replace_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage,
                           const ContainerWrite& sound);
+  /// `theirs` are all the versions in a stray's cell at a complete member whose watermark covers
+  /// it. Unless it is one of them, this removes it, and the older objects that are not.
+  Applied remove_stray(Lane& lane, std::uint64_t generation, const Damage& damage,
+                       const std::set<protocol::Version>& theirs);
   /// Removes that version, if it is corrupt, to make way for a complete member's state.
   Applied remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage);
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/check.hpp"
 #include "protocol/checksum.hpp"
 #include "protocol/container_drop.hpp"
 #include "server/replica/shard_copy.hpp"
@@ -15,19 +16,6 @@ namespace farheap::server {
 using protocol::DataStatus;
 
 namespace {
-
-std::vector<HashedObject> list_within(const Table* table, HashRange hashes) {
-  std::vector<HashedObject> within;
-  if (table == nullptr) return within;
-  std::vector<HashedObject> listed;
-  for (std::optional next = hashes.first; next && *next <= hashes.last;) {
-    next = table->scan(*next, listed);
-    for (const HashedObject& found : listed) {
-      if (found.hash <= hashes.last) within.push_back(found);
-    }
-  }
-  return within;
-}
 
 bool replaces(const ContainerWrite& change, protocol::ContainerId container, const Object& object) {
   if (const auto drop = protocol::ContainerDrop::of(change.container, change.write.key))
@@ -50,7 +38,8 @@ const Object* load_at_once(Lane& lane, const Object& object) {
 
 std::vector<HashedObject> ShardCopy::list_objects(protocol::ContainerId container,
                                                   HashRange hashes) const {
-  return list_within(tables_ ? tables_->find(container) : nullptr, hashes);
+  const Table* table = tables_ ? tables_->find(container) : nullptr;
+  return table != nullptr ? table->list(hashes) : std::vector<HashedObject>{};
 }
 
 HashedObject ShardCopy::restore_unsaved_key(Lane& lane, Table& table, const HashedObject& stray) {
@@ -73,7 +62,7 @@ void ShardCopy::keep_dropped_stray(Lane& lane, const ContainerWrite& stray, Appl
   if (dropped == nullptr) return;
   Table& table = table_of(*dropped);
   const Write& write = stray.write;
-  for (const HashedObject& found : list_within(&table, range_.cell(range_.cell_of(write.hash)))) {
+  for (const HashedObject& found : table.list(range_.cell(range_.cell_of(write.hash)))) {
     if (found.object->version() == write.version) return;
   }
   const Table::Change made = table.add_stray(lane, write);
@@ -111,9 +100,46 @@ Applied ShardCopy::replace_corrupt(Lane& lane, std::uint64_t generation, const D
                                    const ContainerWrite& sound) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return {DataStatus::kStale};
+  const std::optional<HashedObject> found = find_corrupt(damage);
+  if (!found) return {};
+  // A stray takes its key back only from nobody.
+  const Object* rival =
+      found->stray && sound.container == damage.container
+          ? tables_->find(damage.container)->find(sound.write.hash, sound.write.key)
+          : nullptr;
+  const bool is_superseded = rival != nullptr && rival->version() > damage.version;
   Merging merging{.is_fill = true};
-  if (find_corrupt(damage)) merge_alone(lane, sound, merging);
+  if (rival != nullptr && !is_superseded && damage.version <= saved_)
+    merging.applied = remove_object(lane, damage.container, {sound.write.hash, rival});
+  merge_alone(lane, sound, merging);
+  merging.writer.reset();
+  if (is_superseded)
+    merging.applied.growth_bytes += remove_object(lane, damage.container, *found).growth_bytes;
   return merging.applied;
+}
+
+// The stray goes last, since until then it hides what it may have replaced.
+Applied ShardCopy::remove_stray(Lane& lane, std::uint64_t generation, const Damage& damage,
+                                const std::set<protocol::Version>& theirs) {
+  const std::lock_guard hold(lock_);
+  if (generation != generation_) return {DataStatus::kStale};
+  const std::optional<HashedObject> stray = find_corrupt(damage);
+  if (!stray || !stray->stray || theirs.contains(damage.version)) return {};
+  const auto is_outdated = [&](const HashedObject& found) {
+    return !found.object->erased() && found.object->version() < damage.version &&
+           !theirs.contains(found.object->version());
+  };
+  Applied applied;
+  std::vector<HashedObject> cell = list_objects(damage.container, damage.hashes);
+  for (std::size_t left = cell.size(); left > 0; --left) {
+    const auto outdated = std::ranges::find_if(cell, is_outdated);
+    if (outdated == cell.end()) break;
+    applied.growth_bytes += remove_object(lane, damage.container, *outdated).growth_bytes;
+    cell = list_objects(damage.container, damage.hashes);
+  }
+  FARHEAP_CHECK(std::ranges::none_of(cell, is_outdated));
+  applied.growth_bytes += remove_object(lane, damage.container, *stray).growth_bytes;
+  return applied;
 }
 
 Applied ShardCopy::remove_corrupt(Lane& lane, std::uint64_t generation, const Damage& damage) {
@@ -126,15 +152,21 @@ Applied ShardCopy::remove_corrupt(Lane& lane, std::uint64_t generation, const Da
 Applied ShardCopy::remove_object(Lane& lane, protocol::ContainerId container,
                                  const HashedObject& found) {
   Applied applied;
-  if (log_) {
-    // On the disk, its key may be sound.
-    const HashRange cell = range_.cell(range_.cell_of(found.hash));
-    log_->removed({container, cell.first, cell.last, found.object->version()});
-  }
+  // On the disk, its key may be sound.
+  const HashRange cell = range_.cell(range_.cell_of(found.hash));
+  if (log_) log_->removed({container, cell.first, cell.last, found.object->version()});
   Table& table = *tables_->find(container);
   count_growth(-static_cast<std::int64_t>(found.object->footprint()), applied);
   end_snapshots(lane);
   table.remove(lane, found.hash, found.object->key());
+  if (found.stray) {
+    // These may have been kept for its sake.
+    for (const auto& [hash, object, stray] : table.list(cell)) {
+      if (!stray && object->erased() && object->version() <= saved_)
+        saved_tombstones_.push({object->version(), container, true, object->key()});
+    }
+    offer_upkeep();
+  }
   if (table.empty()) lane.discard(take_table(lane, container, applied));
   return applied;
 }

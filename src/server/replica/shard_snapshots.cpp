@@ -30,7 +30,8 @@ Listing list_up_to(Lane& lane, protocol::Version cut, const ShardSnapshots::Tabl
     while (std::ranges::any_of(listed, gets_its_key)) end = table->scan(from_hash, listed);
     if (end) all.end = std::min(*end, all.end.value_or(*end));
     std::erase_if(listed, [&](const HashedObject& found) {
-      return found.object->erased() || found.object->version() > cut;
+      return (found.object->erased() && !table->blocks_listing(found)) ||
+             found.object->version() > cut;
     });
     const auto added = all.objects.insert(all.objects.end(), listed.begin(), listed.end());
     std::ranges::inplace_merge(all.objects, added, {}, &HashedObject::hash);
@@ -173,8 +174,9 @@ void ShardSnapshots::before_write(Lane& lane, protocol::ContainerId container, c
     }
   }
   const Object* old = table.find_or_stray(write.hash, write.key);
-  if (old == nullptr || old->erased()) return;
+  if (old == nullptr) return;
   if (old->key() != write.key) return end_all(lane);  // Nobody knows what this replaces.
+  if (old->erased()) return;
   for (auto& [id, snapshot] : snapshots_) {
     if (write.version > snapshot.cut) keep(lane, snapshot, container, write.hash, *old);
   }

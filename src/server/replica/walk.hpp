@@ -44,7 +44,8 @@ class Walk {
       const Pending& item = pending_[next_++];
       if (!is_fresh || item.stray) {
         const auto key = std::string_view(keys_).substr(item.offset, item.key_bytes);
-        found.object = table->find_or_stray(item.hash, key);
+        found.object = table->find(item.hash, key);
+        if (found.object == nullptr) found.object = table->find_or_stray(item.hash, key);
         if (found.object == nullptr && !item.stray) continue;
         if (item.stray && found.object != nullptr && awaits_record(*found.object)) return;
         if (found.object == nullptr || found.object->key() != key ||

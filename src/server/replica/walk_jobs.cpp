@@ -41,11 +41,11 @@ class ScanJob final : public Job {
     if (walk_.is_flash_stalled()) return encode_refusal(id_, DataStatus::kNotServed);
     bool blocked = false;
     const auto take = [&](const HashedObject& found) {
-      if (found.object->erased()) return true;
-      if (found.stray) {
+      if (table->blocks_listing(found)) {
         blocked = !walk_.end_before(found);
         return false;
       }
+      if (found.object->erased()) return true;
       if (ends_page_before(request_, found.hash, *found.object) && found.hash != last_hash_) {
         walk_.end_before(found);
         return false;
@@ -86,7 +86,7 @@ class CountJob final : public Job {
     if (status != DataStatus::kOk) return encode_refusal(id_, status);
     bool sure = true;
     const auto take = [&](const HashedObject& found) {
-      sure = !found.stray || found.object->erased();
+      sure = !table->blocks_listing(found);
       return sure;
     };
     walk_.step(table, take, [](const Object& /*object*/) { return false; });
@@ -320,10 +320,11 @@ class DigestJob final : public Job {
     const TableMap* tables = shard_.readable();
     const auto add = [this](const HashedObject& found) {
       const auto& [hash, object, stray] = found;
-      if (object->erased()) return true;
-      ++digest_.objects;
-      digest_.sum += hash * (object->checksum() | (std::uint64_t{1} << 32));
-      if (!stray && is_sound(hash, *object)) return true;
+      if (!object->erased()) {
+        ++digest_.objects;
+        digest_.sum += hash * (object->checksum() | (std::uint64_t{1} << 32));
+      }
+      if (!stray && (object->erased() || is_sound(hash, *object))) return true;
       if (++digest_.corrupt <= Filler::kMostMended) damage_.push_back(walk_.damage_at(found));
       return true;
     };

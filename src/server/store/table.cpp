@@ -111,7 +111,8 @@ void Table::forget(Lane& lane, std::uint64_t hash, std::string_view key,
   if (may_be_stray(found) && restore_key_locked(lane, hash, key, version)) {
     found = search(index_.place_of(position_of(hash)), key);
   }
-  if (found.object != nullptr && found.object->erased() && found.object->version() <= version) {
+  if (found.object != nullptr && found.object->erased() && found.object->version() <= version &&
+      !may_have_erased_stray(hash, *found.object)) {
     remove_locked(lane, hash, found);
   }
 }
@@ -154,6 +155,18 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t from_hash,
   out.erase(repeats.begin(), repeats.end());
   if (!next || (*next >> stretch) > hashes.last - hashes.first) return std::nullopt;
   return hashes.first + (*next >> stretch);
+}
+
+std::vector<HashedObject> Table::list(HashRange hashes) const {
+  std::vector<HashedObject> within;
+  std::vector<HashedObject> listed;
+  for (std::optional next = hashes.first; next && *next <= hashes.last;) {
+    next = scan(*next, listed);
+    for (const HashedObject& found : listed) {
+      if (found.hash <= hashes.last) within.push_back(found);
+    }
+  }
+  return within;
 }
 
 void Table::warm_up_scan(std::uint64_t from_hash, absl::FunctionRef<void()> give_way) const {

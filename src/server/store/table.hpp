@@ -4,7 +4,8 @@
 //
 // The index keeps the top of each position apart from the key. The hashes that share it are a
 // *cell*. An object whose key does not hash to its cell is a *stray*: the key is corrupt, and may
-// have been any of that cell. table_strays.cpp deals with them.
+// have been any of that cell. So it hides the cell's older objects from reads, and keeps its newer
+// tombstones from being forgotten. table_strays.cpp deals with them.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -113,10 +114,15 @@ class Table {
     return search(index_.place_of(position_of(hash)), key).object;
   }
 
-  /// For a read. Where there is no such key, it gives a live stray of the key's cell, if any.
+  /// For a read. It gives a stray of the key's cell instead if that may be the key's newest write,
+  /// unless the key is absent either way. Even a stray that is a tombstone then means "corrupt".
   const Object* find_or_stray(std::uint64_t hash, std::string_view key) const {
     const Found found = search(index_.place_of(position_of(hash)), key);
-    return may_be_stray(found) ? look_among_strays(hash, key) : found.object;
+    return found.near_miss || has_had_strays() ? look_among_strays(hash, key) : found.object;
+  }
+  /// Whether it is a stray without which the live keys of its cell cannot be listed.
+  bool blocks_listing(const HashedObject& found) const {
+    return found.stray && (!found.object->erased() || hides_live_object(found));
   }
   /// Gives this key back to a stray that has its checksum or `version`. Returns whether it did.
   bool restore_key(Lane& lane, std::uint64_t hash, std::string_view key,
@@ -131,7 +137,7 @@ class Table {
   /// Applies the write if it is newer than what the table holds, or a sound copy of a corrupt
   /// object, or with `force`.
   Change merge(Lane& lane, const Write& write, bool force = false);
-  /// Removes the key's tombstone if that is no newer than `version`.
+  /// Removes the key's tombstone if that is no newer than `version`, and may have erased no stray.
   void forget(Lane& lane, std::uint64_t hash, std::string_view key, protocol::Version version);
   /// Removes the key's object or tombstone, and leaves no trace of it.
   void remove(Lane& lane, std::uint64_t hash, std::string_view key);
@@ -140,7 +146,9 @@ class Table {
   /// to go on from. An object that is present throughout a scan is listed exactly once. The
   /// strays of `from_hash`'s cell are all listed, and so may have a lower hash.
   std::optional<std::uint64_t> scan(std::uint64_t from_hash, std::vector<HashedObject>& out) const;
-  /// Loads into the cache what that would wait for, and calls `give_way` every few microseconds.
+  /// All of a short stretch, such as a cell.
+  std::vector<HashedObject> list(HashRange hashes) const;
+  /// Loads into the cache what a scan would wait for, and calls `give_way` every few microseconds.
   void warm_up_scan(std::uint64_t from_hash, absl::FunctionRef<void()> give_way) const;
 
   // These three are for a store with flash, and are in table_flash.cpp.
@@ -254,6 +262,8 @@ class Table {
   }
   Found find_stray(std::uint64_t position, absl::FunctionRef<bool(const Object&)> suits) const;
   const Object* look_among_strays(std::uint64_t hash, std::string_view key) const;
+  bool hides_live_object(const HashedObject& stray) const;
+  bool may_have_erased_stray(std::uint64_t hash, const Object& tombstone) const;
   bool restore_key_locked(Lane& lane, std::uint64_t hash, std::string_view key,
                           std::optional<protocol::Version> version);
   /// Where the object goes when the index needs more of its position than its entry has.

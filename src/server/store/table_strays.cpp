@@ -5,6 +5,7 @@
 // key of its cell that is one bit away, but no guess that its record does not bear out. A stray
 // stays in its entry. Where the index needs more of a position than that gives, it goes to the
 // start of its cell.
+#include <algorithm>
 #include <bit>
 #include <climits>
 #include <mutex>
@@ -51,11 +52,32 @@ Table::Found Table::find_stray(std::uint64_t position,
 }
 
 const Object* Table::look_among_strays(std::uint64_t hash, std::string_view key) const {
-  const Found stray =
-      find_stray(position_of(hash), [](const Object& object) { return !object.erased(); });
-  // A key that is being restored appears before its stray goes.
-  const Object* restored = find(hash, key);
-  return restored != nullptr ? restored : stray.object;
+  const Object* newest = nullptr;
+  bool may_be_live = false;
+  find_stray(position_of(hash), [&](const Object& stray) {
+    if (newest == nullptr || stray.version() > newest->version()) newest = &stray;
+    may_be_live = may_be_live || !stray.erased();
+    return false;
+  });
+  // The key is put right before its stray goes, so it is looked up second.
+  const Object* own = find(hash, key);
+  may_be_live = may_be_live || (own != nullptr && !own->erased());
+  if (newest == nullptr || !may_be_live) return own;
+  return own != nullptr && own->version() >= newest->version() ? own : newest;
+}
+
+bool Table::hides_live_object(const HashedObject& stray) const {
+  return std::ranges::any_of(
+      list(range().cell(range().cell_of(stray.hash))), [&](const HashedObject& found) {
+        return !found.object->erased() && found.object->version() < stray.object->version();
+      });
+}
+
+bool Table::may_have_erased_stray(std::uint64_t hash, const Object& tombstone) const {
+  const auto is_older = [&](const Object& stray) {
+    return !stray.erased() && stray.version() < tombstone.version();
+  };
+  return has_had_strays() && find_stray(position_of(hash), is_older).object != nullptr;
 }
 
 bool Table::restore_key(Lane& lane, std::uint64_t hash, std::string_view key,
