@@ -9,7 +9,7 @@
 // - The count rises only after a briefing, and is reported only once it is synced. So a sound disk
 //   is never below it, and no number of starts brings an old one up to it.
 // - Unchecked copies do not raise it. So an image that is mounted by mistake, and none of whose
-//   copies passes or is refilled, leaves the right disk sound.
+//   copies passes or is refilled, leaves the right disk sound. It is dealt no new heap.
 // - A disk that is below it logs that its heaps are from an old disk, and only then takes it over.
 //   Its server never reports less than the briefing gave.
 // - Their copies pass only on the word of an owner or of a copy that has passed, unless the heap is

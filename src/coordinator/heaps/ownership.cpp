@@ -55,8 +55,14 @@ HeapReply check_creation(Pool& pool, const std::string& tenant, const protocol::
   const auto takers = std::ranges::count_if(
       pool.roster.servers(), [](const auto& entry) { return entry.second.takes_shards(); });
   if (takers < 2) {
+    const bool has_old_disks = std::ranges::any_of(pool.roster.servers(), [](const auto& entry) {
+      return entry.second.has_only_old_copies();
+    });
     return refusal(Verdict::kRetry,
-                   fmt::format("a new heap needs two servers, and the pool has {}", takers));
+                   fmt::format("a new heap needs two servers, and the pool has {}{}", takers,
+                               has_old_disks ? " besides those with old disks; mount the right "
+                                               "disks, or run `farheap heap accept-loss`"
+                                             : ""));
   }
   if (!pool.has_witnesses) return refusal(Verdict::kRetry, "the pool's first servers are joining");
   if (is_overrun_by_overhead(pool.roster)) {

@@ -46,6 +46,14 @@ void blend(double& rate, std::uint64_t before, std::uint64_t after, double elaps
 
 std::string hex_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
+bool Server::has_only_old_copies() const {
+  const auto is_old = [this](const auto& entry) {
+    return latest.heaps_from_old_disk.contains(entry.first);
+  };
+  return !latest.heaps_from_old_disk.empty() &&
+         std::ranges::all_of(assigned.copies_by_heap, is_old);
+}
+
 double Server::settled_bytes() const {
   return std::max(0.0, static_cast<double>(latest.used_bytes + assigned.incoming_bytes) -
                            static_cast<double>(assigned.outgoing_bytes));

@@ -173,9 +173,12 @@ struct Server {
   bool dead() const { return ended() && !has_disk(); }
   bool given_up() const { return dead() || forgotten; }
   bool may_return() const { return !dead() && !written_off; }
+  /// Its disk is known to be old, and no heap has passed on it. It may have been mounted by
+  /// mistake, and a write to it would make the right one old.
+  bool has_only_old_copies() const;
   bool takes_shards() const {
     return audible && reached && !assigned.draining && !assigned.steps_out && !restarting &&
-           !has_failed_drive();
+           !has_failed_drive() && !has_only_old_copies();
   }
   bool is_avoided(Instant now) const { return now < avoided_until || disk_pace.is_condemned(); }
   Instant last_heartbeat_at() const { return joined_at != Instant{} ? heard_at : Instant{}; }

@@ -475,6 +475,27 @@ TEST_F(OldDisks, ThatWereMountedByMistakeLeaveTheRightOnesSound) {
   read_each_copy();
 }
 
+TEST_F(OldDisks, TakeNoNewHeapThatWouldMakeTheRightOnesOld) {
+  start_with(2);
+  const std::array old{sim.disk(0)->image(), sim.disk(1)->image()};
+  put(0);
+  world.run_for(1s);
+  black_out();
+  const std::array right{sim.disk(0)->image(), sim.disk(1)->image()};
+  for (const std::size_t server : {0, 1}) go_back(server, old.at(server));
+  power_up();
+  Owner& builder = sim.start_owner({.heap = "draft", .timeout = 10s});
+  world.run_for(15s);
+  ASSERT_EQ(builder.opened(), Outcome::kUnavailable);
+  sim.crash(builder);
+  black_out();
+  for (const std::size_t server : {0, 1}) go_back(server, right.at(server));
+  power_up();
+  ASSERT_TRUE(becomes_whole());
+  reopen();
+  read_each_copy();
+}
+
 TEST_F(OldDisks, SealTheHeapForGood) {
   go_back_a_second(2, {0, 1});
   power_up();
