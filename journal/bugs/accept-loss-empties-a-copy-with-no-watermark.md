@@ -17,11 +17,11 @@ The check allowed for saved writes that a fill had brought, up to `earlier_newes
 **What it gives up,** as a second reading found. A fill sets `earlier_newest` to the copy's newest write, which can lie past a write that it refused. So only a gap after the fill is noticed.
 A disk that goes back to just then, by too little to be known as old, can now pass an `accept-loss` without that write. It passed before too, if the substitute's watermark was no later than the fill's end. That is the [limit](../../docs/limits.md) on a disk's last second.
 
-## Still open
+## Two siblings
 
-That reading also found two siblings, which empty a sound last copy in the same way. Each test builds the extents and gets the wrong verdict. Neither has been seen in a seed or on a real pool, and they came too late in the release to change.
+That reading also found two siblings, which emptied a sound last copy in the same way. Each test builds the extents. Neither has been seen in a seed or on a real pool, and they came too late for 0.7. [Such a copy is now kept](../last-copies.md), and its heap is sealed. The inference is still wrong, so that seal is needless.
 
-| `LastCopysCheck.KnownBug...` | Cause |
+| `LastCopysCheck.KeepsACopyWith...` | Cause |
 |---|---|
-| `MissesTheWritesAfterAFirstWatermarkThatLags` | The copy takes 2.2 and 2.3, and then 2.4 with the watermark 2.2. Neither `through` nor `earlier_newest` follows 2.4, until a watermark catches up with the writes. |
-| `MissesAWriteThatWasSavedAfterTheSubstituteCame` | The substitute took a write before its first watermark, which therefore has a date. `weigh_watermark` makes no allowance for a fill's tail then. |
+| `WritesAfterAFirstWatermarkThatLags` | The copy takes 2.2 and 2.3, and then 2.4 with the watermark 2.2. Neither `through` nor `earlier_newest` follows 2.4, until a watermark catches up with the writes. |
+| `AWriteThatWasSavedAfterTheSubstituteCame` | The substitute took a write before its first watermark, which therefore has a date. `weigh_watermark` makes no allowance for a fill's tail then. |

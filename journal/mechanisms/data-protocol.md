@@ -115,7 +115,7 @@ not hash to the 24 bits that the index keeps of it. Such an object is a *stray*.
 
 | What meets it | A corrupt value | A stray |
 |---|---|---|
-| A read | The other copy answers, and the owner mends the bad one. | The same. If the value is sound, the checksum proves the key, and the server restores it. |
+| A read | The other copy answers, and the owner mends the bad one. | The same. If the value is sound, the checksum proves the key, and the server restores it. Until then the older objects of its cell read as corrupt too. |
 | A write | replaces it | replaces it, if its value is sound |
 | A scan or an agent call | has it mended, and starts the page again | The server restores a key with one flipped bit. Otherwise it ends the page there, and refuses the next, which the other copy answers. |
 | A count | counts it | counts it, unless the key may have been written again. The other copy then answers. |
@@ -124,7 +124,7 @@ not hash to the 24 bits that the index keeps of it. Such an object is a *stray*.
 | A member that has taken no write since another copy was whole, and finds that copy without the version | knows that it was never saved, and takes that copy's state of the key | |
 | The same member, and several copies that lack the version, its own included | knows so if their spans reach back to a watermark that an owner sent below the version. It goes back to the value that was replaced. | |
 | A fill that pulls a write newer than any that the owner has sent to this member, which has been sent some | knows that it was never saved, and goes back to the value that it replaced | |
-| [Scrubbing](../../docs/internals/server.md#scrubbing), `verify`, or the other server's stop | has the server ask the other holders for that version | The same |
+| [Scrubbing](../../docs/internals/server.md#scrubbing), `verify`, or the other server's stop | has the server ask the other holders for that version | The same. If a complete member has saved past it and lacks it, it goes, with the older objects of its cell that the member lacks. |
 
 If no copy can answer, and no fill may yet get the object from an ousted copy, the call throws `DataLost`. A fill waits for a complete member's answer, and 2 s for an ousted copy's. It then ends, but its server
 goes on asking, and the leader keeps that copy until it answers, is proved gone or is forgotten. Reads of the object wait meanwhile.

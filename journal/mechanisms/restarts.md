@@ -47,7 +47,7 @@ Nothing was saved in that epoch, so the emptied member's span includes it, and i
 A copy whose checkpoint did not load may load at a later start. So it never makes its shard lost, and if the others do not suffice, only an operator gives it up.
 
 `farheap heap accept-loss` takes the holders that are silent or missing off the record. The copies that are left then pass unless one of them, or the owner, shows that they are behind.
-Such a shard is lost. The verdict waits for every holder's word, and counts a first watermark that came before any write of its span. A watermark whose epoch is unknown shows that a copy is behind only if no other holder's span has its write.
+Such a copy is kept, and [the heap is sealed](../last-copies.md). The verdict waits for every holder's word, and counts a first watermark that came before any write of its span. A watermark whose epoch is unknown shows that a copy is behind only if no other holder's span has its write.
 
 A disk whose span starts earlier on record than it remembers has forgotten a fill. So the leader moves that start back only to where the disk has put it, and lists the rest as ousted spans.
 
@@ -58,7 +58,7 @@ A disk that is below it is *known to be old*. Its copies pass only on the word o
 
 If they have no such word, `accept-loss` *seals* the heap. They then pass as on any operator's word, so that the heap can be cloned or exported, but it never opens again. Any owner is fenced.
 The seal is the last owner epoch, 2³² − 1, so no later record can end it, and servers serve no owner from that epoch on.
-Only a complete member's proof then counts against a copy, since nothing else could replace it.
+Only the proof of a complete member that has passed, or has more, then counts against a copy, since nothing else could replace it.
 
 The count in etcd lags by under a second while a leader runs. A disk that lacks only those writes, or whose count etcd has lost, is not known to be old. Nor is one while its server or the leader runs 0.6.
 
