@@ -114,10 +114,25 @@ TEST_F(ArchiveTest, ALogThatHasOutrunItsCheckpointsWaitsForThem) {
   for (int turn = 0; turn < 10; ++turn, disk.finish()) {
     server->work();
     has_waited |= server->archive->log().is_backlogged();
+    EXPECT_FALSE(server->copy(1).is_backlogged()) << "a repair must not wait with the owners";
   }
   EXPECT_TRUE(has_waited);
   server->settle();
   EXPECT_FALSE(server->archive->log().is_backlogged());
+}
+
+TEST_F(ArchiveTest, CutsTheLogAfterACheckpointCouldBeNeitherSyncedNorRemoved) {
+  const auto work_for = [this](int turns) {
+    for (; turns > 0; --turns, disk.finish()) server->work();
+  };
+  disk.fails_checkpoints = true;
+  begin_checkpoint();
+  work_for(300);
+  ASSERT_TRUE(server->archive->log().wants_checkpoint());
+  disk.fails_checkpoints = false;
+  work_for(300);
+  ASSERT_FALSE(server->archive->log().wants_checkpoint());
+  expect_shard_0_to_come_back();
 }
 
 TEST_F(ArchiveTest, AnswersOnlyReadsBeforeTheSync) {

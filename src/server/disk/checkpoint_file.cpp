@@ -91,7 +91,8 @@ void CheckpointFile::give_up() {
   log_.disk().remove(unfinished_name_, [self = shared_from_this()](std::error_code error) {
     self->note(error);
     // The next attempt must not append to what is left of this one.
-    if (!error) self->log_.end_claim(self->name_.copy);
+    if (error) return self->log_.retry_after_rest([self] { self->give_up(); });
+    self->log_.end_claim(self->name_.copy);
   });
 }
 

@@ -32,6 +32,7 @@ class CopyLog {
   protocol::Epoch record_epoch() const { return adopted_.record_epoch; }
   bool is_unloaded() const { return log_.is_unloaded(name_); }
   bool is_backlogged() const { return log_.is_backlogged(); }
+  bool has_much_unsynced() const { return log_.has_much_unsynced(); }
 
   /// The first entry of a copy, and one for each later record.
   void adopted(disk_format::Adopted adopted, bool rolled_back);

@@ -198,8 +198,11 @@ void Log::tick(Instant now, std::uint64_t stored_bytes) {
   cut();
   const bool retries = now >= next_retry_ && must_retry_.exchange(false);
   if (retries) next_retry_ = now + kFullDiskPause;
+  std::vector<std::function<void()>> rested;
+  if (now >= next_checkpoint_) rested.swap(after_rest_);
   proceed(std::move(hold));
   if (retries) write();
+  for (const auto& retry : rested) retry();
 }
 
 void Log::proceed(Hold hold) {

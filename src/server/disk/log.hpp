@@ -109,8 +109,11 @@ class Log {
   bool is_unloaded(CopyName name);
   /// Writes must be refused: much waits for the disk, or checkpoints need it to catch up.
   bool is_backlogged() const {
-    return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes ||
-           (is_outrunning_.load(std::memory_order_relaxed) && queued_bytes_ > 0);
+    return has_much_unsynced() || (is_outrunning() && queued_bytes_ > 0);
+  }
+  /// Only this holds up a repair. What that logs is stored too, and so allows a longer log.
+  bool has_much_unsynced() const {
+    return unsynced_bytes_.load(std::memory_order_relaxed) > kMostUnsyncedBytes;
   }
 
   // ---- Syncing ----
@@ -145,6 +148,8 @@ class Log {
                  Position from = 0);
   /// A checkpoint could not be written, so none is tried for a while.
   void rest_from_checkpoints();
+  /// The same, and it then calls `retry`.
+  void retry_after_rest(std::function<void()> retry);
   /// From now on, a full disk counts as one that has failed.
   void stop_awaiting_room() { awaits_room_ = false; }
   /// Whether the log is so long, for want of checkpoints, that it would fill the disk.
@@ -195,6 +200,7 @@ class Log {
   Contents contents_;
   std::set<std::pair<Position, CopyName>> needs_;
   std::vector<CopyName> claimed_;
+  std::vector<std::function<void()>> after_rest_;
   Batch gathering_;
   std::size_t together_count_ = 0;
   Position wanted_ = 0;

@@ -55,6 +55,12 @@ void Log::rest_from_checkpoints() {
   next_checkpoint_ = now_ + kRestAfterFailure;
 }
 
+void Log::retry_after_rest(std::function<void()> retry) {
+  const Hold hold(lock_);
+  next_checkpoint_ = now_ + kRestAfterFailure;
+  after_rest_.push_back(std::move(retry));
+}
+
 // At full speed, all copies would fall due together, again and again, and each such burst would
 // hold up the log's syncs. At this pace they spread out, and one is nearly always being written.
 void Log::pace_checkpoints(Duration elapsed) {

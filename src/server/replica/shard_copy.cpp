@@ -299,7 +299,7 @@ Applied ShardCopy::write(Lane& lane, Epochs epochs, protocol::Version saved,
 
 bool ShardCopy::is_backlogged() {
   const std::lock_guard hold(lock_);
-  return log_ && log_->is_backlogged();
+  return log_ && log_->has_much_unsynced();
 }
 
 bool ShardCopy::has_as_new(const ContainerWrite& change) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "server/disk/format.hpp"
 
 namespace farheap::sim {
 namespace {
@@ -68,7 +69,7 @@ void SimulatedDisk::append(const std::string& file, std::string_view bytes, Done
 void SimulatedDisk::sync(const std::string& file, Done done) {
   const auto make = [this, file] {
     File& stored = files_.at(file);
-    const bool fails = std::exchange(fails_next_sync_, false);
+    const bool fails = std::exchange(fails_next_sync_, false) || fails_for(file);
     for (std::size_t at = stored.synced_bytes.value_or(0); fails && at < stored.bytes.size();
          at += kSectorBytes) {
       spoil_sector(stored.bytes, at);
@@ -90,10 +91,15 @@ void SimulatedDisk::rename(const std::string& file, const std::string& to, Done 
 
 void SimulatedDisk::remove(const std::string& file, Done done) {
   const auto make = [this, file] {
+    if (fails_for(file)) return std::make_error_code(std::errc::io_error);
     files_.erase(file);
     return std::error_code();
   };
   request({file, make, std::move(done)});
+}
+
+bool SimulatedDisk::fails_for(const std::string& file) const {
+  return fails_checkpoints && file.ends_with(server::disk_format::kUnfinishedSuffix);
 }
 
 std::map<std::string, std::uint64_t> SimulatedDisk::list() {

@@ -47,6 +47,8 @@ class SimulatedDisk final : public server::Disk {
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
   /// The next sync fails and loses its bytes. Later ones succeed, as on Linux.
   void fail_next_sync() { fails_next_sync_ = true; }
+  /// While it is set, syncs and removals of unfinished checkpoints fail.
+  bool fails_checkpoints = false;
 
   /// The driver makes each later change take so much longer. A batch of the log is two changes.
   /// Until it is called with nothing, that replaces the driver's random stalls.
@@ -78,6 +80,7 @@ class SimulatedDisk final : public server::Disk {
   };
 
   void request(Change change);
+  bool fails_for(const std::string& file) const;
   void tear(File& file);
   void spoil_sector(std::string& bytes, std::size_t offset);
   std::uint64_t below(std::uint64_t bound) { return random_() % bound; }

@@ -1,6 +1,6 @@
 # A server with a full disk left without permission
 
-**Found by** an independent, model-run reading of release 0.7.0.
+**Found by** an independent, model-run test of release 0.7.0.
 
 **How it showed.** Ten seconds after SIGTERM it ended, even with the last running copy of a shard.
 
