@@ -20,7 +20,7 @@ An object whose value has spilled is a *stub*: its header and key, 32 B with a k
 | A drive that fails | It counts as failing once 32 stretches in a row have failed for the first time, with no sound read meanwhile. In 0.7 the server then exited. [It now reports that](drive-errors.md). | |
 | How does a program know? | A mark in the IDs of the server's channels. | A mark in the server's ID, which a `data_dir` fixes for good. |
 
-The ledger scales the memory that cannot spill up to the capacity, so `PoolFull` comes in time for values under 64 B too.
+The ledger scales the memory that cannot spill up to the capacity, so `PoolFull` comes in time for keys and large values too. Values under 64 B [spill last](bugs/shrinking-values-wedge-flash-servers-for-good.md).
 
 One path waits for flash, for about 0.1 s at most: a server with a `data_dir` that takes back a corrupt, unsaved write must log the value before it. Values over 1 MiB stay in RAM. Where io_uring is forbidden, as in most containers, sixteen threads do the I/O. Their speed has not been measured.
 

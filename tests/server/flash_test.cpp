@@ -444,27 +444,30 @@ TEST_F(ShortMemory, HoldsFourTimesItsMemoryAndSaysThatReadsAreSlow) {
   EXPECT_EQ(report(1).written_bytes, written_bytes) << "values go back and forth";
 }
 
-TEST_F(ShortMemory, ValuesTooSmallToSpillUseUpTheCreditBeforeTheMemory) {
-  constexpr std::uint64_t kBatchBytes = 1000 * protocol::footprint(6, 40);
+TEST_F(ShortMemory, KeysThatCannotSpillUseUpTheCreditBeforeTheMemory) {
+  constexpr std::uint64_t kBatchBytes = 1000 * protocol::footprint(6, 0);
   std::size_t keys = 0;
   while (first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{kBatchBytes, kBatchBytes})
              .balance.credit_bytes >= kBatchBytes) {
-    ASSERT_NO_FATAL_FAILURE(save(std::exchange(keys, keys + 1000), 1000, 40));
+    ASSERT_NO_FATAL_FAILURE(save(std::exchange(keys, keys + 1000), 1000, 0));
     ASSERT_FALSE(HasFailure());
   }
   EXPECT_GT(report(1).memory_used_bytes, kMemoryBytes * 3 / 4);
   EXPECT_GT(used_bytes(1), server(1).holdings.capacity_bytes() * 9 / 10);
 }
 
-TEST_F(ShortMemory, SmallValuesSpillOnceMoreIsHeldThanWasSold) {
+TEST_F(ShortMemory, SmallValuesSpillLastAndDoNotFillThePool) {
   constexpr std::size_t kKeys = 10'000;
   save(0, kKeys, 56);
   MemoryBudget& budget = server(1).holdings.store().budget();
-  auto others = budget.charge_lasting(kMemoryBytes);
+  Ledger& ledger = server(1).holdings.ledger();
+  const auto others = budget.charge_lasting((kMemoryBytes / 100 * 95) - budget.held_bytes());
   run_for(2s);
   EXPECT_EQ(stubs(kHeap), 0U);
-  others = budget.charge_lasting(budget.plan().held_bytes - (2 * kMiB));
+  const auto more = budget.charge_lasting(budget.plan().held_bytes / 2);
+  const std::uint64_t overhead_bytes = ledger.overhead_bytes();
   run_for(2s);
+  EXPECT_NEAR(ledger.overhead_bytes(), overhead_bytes, 2 * kMiB) << "it had counted them as room";
   EXPECT_EQ(stubs(kHeap), kKeys);
   expect_all(first_);
 }

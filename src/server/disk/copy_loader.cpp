@@ -195,7 +195,7 @@ void CopyLoader::spill_rest(Lane& lane) {
   spillable_bytes_ = 0;
   FlashPass pass(lane);
   pass.begin(heap_, shard_);
-  pass.run_to_end({.spills_from_bytes = 1, .spills_small = heap_->store().is_past_memory()});
+  pass.run_to_end({.spills_from_bytes = 1, .spills_small = heap_->store().must_spill_small()});
   tidy(lane);
   if ((pass.take_totals().has_failed_writes || lane.flash()->space.is_failing()) &&
       heap_->store().budget().room_to_hold() < 0)

@@ -26,7 +26,7 @@
 
 namespace farheap::server {
 
-/// A smaller value would free too little to be worth a read of flash, until memory is full.
+/// A smaller value frees little for a read of flash, so it spills only once memory is full.
 inline constexpr std::size_t kLeastSpilledBytes = 64;
 /// A larger value is copied and checked in one step, which would keep reads waiting too long.
 inline constexpr std::size_t kMostSpilledBytes = std::size_t{1} << 20;

@@ -295,7 +295,8 @@ std::int64_t Ledger::overhead() const {
 
 std::int64_t Ledger::unspillable_bytes() const {
   const std::uint64_t spillable =
-      std::min(store_.total(&LaneFlash::spillable_bytes), store_.flash()->room_bytes());
+      std::min(store_.total(&LaneFlash::spillable_bytes) + store_.total(&LaneFlash::small_bytes),
+               store_.flash()->room_bytes());
   return capped(store_.compacted_bytes()) - capped(spillable) - expected_bytes_ -
          (margin_bytes_ / 2);
 }

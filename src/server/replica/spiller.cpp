@@ -53,7 +53,7 @@ FlashPass::Orders Spiller::orders() const {
   FlashPass::Orders orders{.promotes = percent < kPromotesBelow[rank], .cleans = round_.cleans};
   if (percent >= kSpillsFrom[rank] && (round_.rank == Rank::kSecond || are_seconds_spent_))
     orders.spills_from_bytes = percent >= kHurriesFrom ? 1 : kUsualGainBytes;
-  orders.spills_small = orders.spills_from_bytes && holdings_.store().is_past_memory();
+  orders.spills_small = orders.spills_from_bytes && holdings_.store().must_spill_small();
   return orders;
 }
 

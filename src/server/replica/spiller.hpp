@@ -1,9 +1,9 @@
 // Decides which of one worker's share of the copies lie on flash, in rounds over all of them.
 //
 // As memory fills, second copies spill first, then the preferred copies of idle heaps,
-// and then the rest. A preferred copy is promoted while there is room. Each kind is promoted only
-// below the level at which it spills, so nothing goes back and forth. With memory to spare, it
-// writes nothing.
+// then the rest, and last of all small values. A preferred copy is promoted while there is room.
+// Each kind is promoted only below the level at which it spills, so nothing goes back and forth.
+// With memory to spare, it writes nothing.
 #pragma once
 
 #include <memory>

@@ -39,6 +39,7 @@ struct LaneFlash {
   RecordWriter writer;
   Share spilled_bytes;    // The values of all stubs.
   Share spillable_bytes;  // The values in tables that are of a size to spill.
+  Share small_bytes;      // What spilling the smaller ones would free.
   Share preferred_stubs;  // In preferred copies of heaps in use, as of the last round.
   Share unreadable_values;
   std::uint64_t corrupt_loads =

@@ -49,9 +49,9 @@ std::uint64_t Store::compacted_bytes() const {
   return bytes;
 }
 
-bool Store::is_past_memory() const {
-  return compacted_bytes() > total(&LaneFlash::spillable_bytes) +
-                                 ((flash_->options().memory_bytes + budget_.plan().held_bytes) / 2);
+bool Store::must_spill_small() const {
+  constexpr std::uint64_t kFromPercent = 97;
+  return compacted_bytes() * 100 >= flash_->options().memory_bytes * kFromPercent;
 }
 
 TableId Store::new_table_id() {

@@ -55,8 +55,8 @@ class Store {
   std::uint64_t total(LaneFlash::Share LaneFlash::* share) const;
   /// What the budget will hold once compaction has caught up. Spilling leaves holes at first.
   std::uint64_t compacted_bytes() const;
-  /// Only with flash: whether more stays in memory as a rule than the ledger would ever have sold.
-  bool is_past_memory() const;
+  /// Only with flash: whether memory is so full that values of any size spill.
+  bool must_spill_small() const;
   Borrowers& borrowers() { return borrowers_; }
 
  private:

@@ -9,7 +9,12 @@ namespace farheap::server {
 void Table::count_residence(Lane& lane, const Object::Header& is, std::int64_t sign) {
   if (is.spilled && !closed_) stub_count_ += sign;
   LaneFlash& flash = *lane.flash();
-  if (!is.may_spill(flash.space)) return;
+  if (!is.may_spill(flash.space)) {
+    // Slots come in whole words.
+    if (!is.spilled && is.value_bytes < kLeastSpilledBytes)
+      flash.small_bytes.add(sign * (is.value_bytes / 8 * 8));
+    return;
+  }
   spillable_bytes_ += sign * is.value_bytes;
   flash.spillable_bytes.add(sign * is.value_bytes);
 }
