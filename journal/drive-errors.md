@@ -10,7 +10,7 @@ The server only says what it sees, and the leader, which knows the other copies,
 
 | State | Begins | Ends | Effect |
 |---|---|---|---|
-| Failing | 32 stretches fail in a row, as before | The record at which it began can be read | Nothing spills. An unread value is awaited, so readers and pulls are refused, and never given zeros. |
+| Failing | 32 stretches fail in a row, or give errors with no pause of a minute | The record at which it began can be read | Nothing spills. An unread value is awaited, so readers and pulls are refused, and never given zeros. |
 | Failed | That has lasted 5 s, or one read has | The same | The heartbeat says so. `Cover::is_sound` is then false, so the copies are replaced, and vouch for no other. |
 
 Failed writes count for nothing but the stall that they already caused. Nothing is lost by them.
@@ -31,8 +31,8 @@ None was measured. The eight scripts were the test.
 ## What is left
 
 - A page that fails for over 20 s, on a drive that gives other pages, with the other copy lost, leaves holes in the repair. The scrubber mends them if the page comes back.
-- A checkpoint goes without a value after 30 tries, if the log has outgrown its bound too. By then neither live copy has given it. The other choice is a full disk, which stops every heap on that server.
-- A last copy on a drive with a megabyte of bad pages in a row is never repaired past them until the keys are written or erased. In 0.7 that server exited.
+- A checkpoint goes without a value after 30 tries, if the log has outgrown its bound too. By then neither live copy has given it. The other choice is to refuse every heap's writes on that server for good.
+- A last copy on a drive with bad pages in 32 stretches is never repaired past them until the keys are written or erased. In 0.7 that server exited.
 - A coordinator of 0.7 ignores the report.
 
 A wrong guess: that two servers whose drives fail together would both keep their places. Their heartbeats come one after the other, so the first is ousted. Its copy is kept, and the newcomer pulls from whichever recovers.

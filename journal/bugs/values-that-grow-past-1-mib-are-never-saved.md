@@ -6,8 +6,8 @@
 
 **Cause,** from reading. An owner pays for all of a write that grows, and gets back what it replaced. Here that was on flash, so each megabyte of credit was spent again and again on RAM that cannot spill.
 
-**Fix.** Nothing is given back when a value that could spill is replaced by one that cannot. The owner asks again, and the ledger then weighs the RAM.
+**Fix.** No credit is given back that the memory could not hold. A first fix, for overwrites alone, [missed erasures](erasing-spilled-values-sells-ram-that-is-not-there.md).
 
-**Test.** `ShortMemory.AValueThatGrowsTooLargeToSpillSpendsCreditForAllOfItself`.
+**Test.** `ShortMemory.CreditThatSpilledValuesGiveBackBuysNoMoreThanTheMemoryHolds`.
 
-**Cost.** One more lookup for each value over 1 MiB, on a server with flash.
+**Cost.** None.

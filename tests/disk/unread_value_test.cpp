@@ -71,7 +71,19 @@ TEST_F(UnreadValue, HoldsUpItsCheckpointAndIsAskedOfTheOtherCopy) {
   EXPECT_EQ(value_after_power_cut(), std::string(256, 's'));
 }
 
-TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotFillTheDisk) {
+TEST_F(UnreadValue, HoldsUpWritesRatherThanLetTheLogFillTheDisk) {
+  break_drive();
+  using Health = FlashSpace::Health;
+  server->holdings.store().flash()->change_health(Health::kSound, Health::kFailed);
+  for (int second = 0; second < 10; ++second) write_to_other_shard(64 * kKiB);
+  EXPECT_LT(disk.used_bytes(), 48 * kMiB);
+  flash.bad_place.reset();
+  server->holdings.store().flash()->change_health(Health::kFailed, Health::kSound);
+  server->settle();
+  EXPECT_FALSE(server->archive->log().is_backlogged());
+}
+
+TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotHoldUpTheLogForGood) {
   break_drive();
   for (int second = 0; second < 25; ++second) write_to_other_shard(kKiB);
   EXPECT_FALSE(has_checkpoint());

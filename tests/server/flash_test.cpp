@@ -184,6 +184,15 @@ TEST_F(Flash, ADriveThatGivesNothingIsReportedForAsLongAsThatLasts) {
   expect_all(first_);
 }
 
+TEST_F(Flash, ADriveThatFailsEveryOtherReadIsFailing) {
+  save(0, 80, 40'000);
+  for (int key = 0; key < 80; ++key) {
+    server(1).flash->fails_reads = key % 2 != 0;
+    first_.status_of(protocol::Read{0, kContainer, std::to_string(key)});
+  }
+  EXPECT_TRUE(is_failing());
+}
+
 TEST_F(Flash, NothingSpillsToADriveThatCannotBeRead) {
   save(0, 50, 40'000);
   fail_drive();
@@ -505,12 +514,25 @@ TEST_F(ShortMemory, WhatASnapshotKeepsSpillsToo) {
   EXPECT_TRUE(scanned == frozen);
 }
 
-TEST_F(ShortMemory, AValueThatGrowsTooLargeToSpillSpendsCreditForAllOfItself) {
-  save(0, 1, kMostSpilledBytes);
-  const std::uint64_t paid = protocol::footprint(1, kMostSpilledBytes + 1);
-  first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{paid, paid});
-  ASSERT_EQ(first_.write(next_, {change_of(0, kMostSpilledBytes + 1)}), DataStatus::kOk);
-  EXPECT_EQ(first_.balance.credit_bytes, 0U);
+TEST_F(ShortMemory, CreditThatSpilledValuesGiveBackBuysNoMoreThanTheMemoryHolds) {
+  constexpr std::size_t kRounds = 70;
+  constexpr std::size_t kErasedForEach = 22;
+  constexpr std::uint64_t kPrice = protocol::footprint(4, kMostSpilledBytes + 1);
+  save(0, kRounds * kErasedForEach, 50'000);
+  first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{kPrice, kPrice});
+  std::size_t round = 0;
+  for (; round < kRounds && !HasFailure(); ++round) {
+    std::vector<Change> erasures;
+    for (std::size_t key = 0; key < kErasedForEach; ++key)
+      erasures.push_back({std::to_string((round * kErasedForEach) + key), std::nullopt});
+    save(erasures);
+    if (first_.balance.credit_bytes < kPrice) break;
+    ASSERT_THAT(first_.write(next_, {change_of(round, kMostSpilledBytes + 1)}, next_ - 1),
+                testing::AnyOf(DataStatus::kOk, DataStatus::kKept));
+    ++next_;
+  }
+  EXPECT_GT(round, 10U);
+  EXPECT_LT(round, kRounds);
 }
 
 TEST(ServerFlash, TakesTheLargestValueHoweverManyWorkersShareIt) {

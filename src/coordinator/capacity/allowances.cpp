@@ -53,7 +53,7 @@ std::optional<std::string> describe_short_memory(const Server& server) {
     return std::nullopt;
   const protocol::FlashReport flash = server.latest.flash.value_or(protocol::FlashReport{});
   return fmt::format(
-      "the pool is short of `memory`, which keys and values under 64 B or over 1 MiB never leave "
+      "the pool is short of `memory`, which keys and values over 1 MiB never leave "
       "for flash: server {} has used {} of its {} bytes; free some objects, raise `memory`, or add "
       "a server",
       server.about.address, flash.memory_used_bytes, flash.memory_bytes);

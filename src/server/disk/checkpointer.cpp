@@ -215,7 +215,7 @@ Batch& Checkpointer::begin_objects() {
 }
 
 // A value that neither this drive nor another copy has given for so long is lost. Waiting on would
-// only fill the disk, and so stop every heap.
+// stop every heap's writes for good.
 bool Checkpointer::must_await_mend(const Log::CopyName& name) {
   return unread_count_ != 0 &&
          (tries_without_value_[name] < kLeastTriesWithoutValue || !log_.is_outrunning());
@@ -231,6 +231,7 @@ void Checkpointer::end() {
   } else {
     file_->give_up();
   }
+  log_.set_awaits_flash(lacks_values);
   if (lacks_values) log_.rest_from_checkpoints();
   if (is_whole) tries_without_value_.erase(name);
   if (unread_count_ != 0) {

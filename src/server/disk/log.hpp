@@ -109,7 +109,7 @@ class Log {
   bool is_unloaded(CopyName name);
   /// Writes must be refused: much waits for the disk, or checkpoints need it to catch up.
   bool is_backlogged() const {
-    return has_much_unsynced() || (is_outrunning() && queued_bytes_ > 0);
+    return has_much_unsynced() || (is_outrunning() && (queued_bytes_ > 0 || awaits_flash_));
   }
   /// Only this holds up a repair. What that logs is stored too, and so allows a longer log.
   bool has_much_unsynced() const {
@@ -148,7 +148,9 @@ class Log {
                  Position from = 0);
   /// A checkpoint could not be written, so none is tried for a while.
   void rest_from_checkpoints();
-  /// The same, and it then calls `retry`.
+  /// Whether the last checkpoint was given up for want of a value on flash.
+  void set_awaits_flash(bool awaits) { awaits_flash_ = awaits; }
+  /// As `rest_from_checkpoints`, and it then calls `retry`.
   void retry_after_rest(std::function<void()> retry);
   /// From now on, a full disk counts as one that has failed.
   void stop_awaiting_room() { awaits_room_ = false; }
@@ -243,6 +245,7 @@ class Log {
   std::atomic<bool> wants_checkpoint_{false};
   std::atomic<bool> is_outrunning_{false};
   std::atomic<bool> awaits_room_{true};
+  std::atomic<bool> awaits_flash_{false};
   std::atomic<std::int64_t> queued_bytes_{0};
   std::atomic<std::int64_t> allowed_bytes_{0};
   std::atomic<std::uint64_t> written_bytes_{0};

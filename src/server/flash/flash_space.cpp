@@ -5,13 +5,6 @@
 #include "base/check.hpp"
 
 namespace farheap::server {
-namespace {
-
-/// One bad patch of a drive is not its end, however often it is read.
-constexpr std::uint64_t kFailedStretchBytes = std::uint64_t{32} << 10;
-constexpr std::size_t kMostFailedStretches = 32;
-
-}  // namespace
 
 FlashSpace::FlashSpace(const FlashOptions& options)
     : options_(options),

@@ -34,6 +34,10 @@ inline constexpr std::size_t kMostSpilledBytes = std::size_t{1} << 20;
 /// always has room, and each spilled byte is written at most one and a half times.
 inline constexpr std::uint64_t kFlashBytesPerStored = 3;
 
+/// One bad patch of a drive is not its end, however often it is read.
+inline constexpr std::uint64_t kFailedStretchBytes = std::uint64_t{32} << 10;
+inline constexpr std::size_t kMostFailedStretches = 32;
+
 struct FlashOptions {
   FlashDevice* device = nullptr;  // Null: nothing spills.
   /// The footprint that fits in memory.
@@ -56,6 +60,7 @@ class FlashSpace {
 
   const FlashOptions& options() const { return options_; }
   std::size_t block_bytes() const { return options_.block_bytes; }
+  std::size_t least_value_bytes() const { return least_value_bytes_; }
   bool takes(std::size_t value_bytes) const {
     return value_bytes >= least_value_bytes_ && value_bytes <= largest_value_bytes_;
   }

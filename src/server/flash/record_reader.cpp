@@ -12,6 +12,7 @@ constexpr std::uint8_t kMostReadAttempts = 3;
 constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 constexpr std::uint32_t kLooksUntilStalled = 2;
 constexpr std::uint32_t kLooksUntilFailed = 10;
+constexpr std::uint32_t kLooksUntilForgiven = 120;
 
 }  // namespace
 
@@ -55,11 +56,21 @@ RecordReader::Result RecordReader::read(const RecordName& name, Access access,
   return {Status::kLoaded, *value};
 }
 
+bool RecordReader::blames_drive(const Read& read, FlashSpace::Place place) {
+  // Errors count even between sound reads, since half of a stripe may be dead.
+  if (read.state == State::kFailed) {
+    looks_since_error_ = 0;
+    erring_stretches_.insert(place / kFailedStretchBytes);
+    if (erring_stretches_.size() >= kMostFailedStretches) return true;
+  }
+  // A failed read is made again, so it ends after the sound ones that began with it.
+  return read.sound_reads_before == sound_reads_ && space_.note_failed_read(place);
+}
+
 RecordReader::Result RecordReader::give_up(const Read& read, const RecordName& name,
                                            bool has_failed_before) {
-  // A failed read is made again, so it ends after the sound ones that began with it.
-  if (!has_failed_before && !suspect_ && read.sound_reads_before == sound_reads_ &&
-      space_.note_failed_read(name.place)) {
+  if (!has_failed_before && !suspect_ && blames_drive(read, name.place)) {
+    erring_stretches_.clear();
     space_.hold(name.place, 1);
     suspect_ = name;
     set_health(std::max(health_, FlashSpace::Health::kFailing));
@@ -156,6 +167,7 @@ void RecordReader::tick(Instant now) {
     if (read->state == State::kUnderWay) most_looks = std::max(most_looks, ++read->looks);
   }
   is_stalled_ = most_looks >= kLooksUntilStalled;
+  if (++looks_since_error_ >= kLooksUntilForgiven) erring_stretches_.clear();
   try_suspect();
   if (is_stalled_ || space_.is_failing()) ++progress_;
   for (const Range& range : std::exchange(failed_ranges_, {})) by_range_.erase(range);

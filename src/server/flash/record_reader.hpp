@@ -38,7 +38,7 @@ class RecordReader {
   explicit RecordReader(FlashSpace& space);
 
   /// The record must be held throughout the call. A failure counts against the drive only if it is
-  /// the record's first, and no read has given a sound record since this one began.
+  /// the record's first. Wrong bytes count only if no read has given a sound record meanwhile.
   Result read(const RecordName& name, Access access, bool has_failed_before);
   /// Only starts to. False if too much is under way.
   bool prefetch(const RecordName& name, Access access) { return find(name, access) != nullptr; }
@@ -85,6 +85,7 @@ class RecordReader {
   bool make_room(std::uint64_t end_position);
   void start(Read& read);
   void end(Read& read, bool succeeded);
+  bool blames_drive(const Read& read, FlashSpace::Place place);
   Result give_up(const Read& read, const RecordName& name, bool has_failed_before);
   void try_suspect();
   void set_health(FlashSpace::Health health);
@@ -107,6 +108,8 @@ class RecordReader {
   /// The record at which the drive came to count as failing. It is held until it can be read.
   std::optional<RecordName> suspect_;
   std::uint32_t looks_at_suspect_ = 0;
+  std::set<std::uint64_t> erring_stretches_;
+  std::uint32_t looks_since_error_ = 0;
   FlashSpace::Health health_ = FlashSpace::Health::kSound;
   bool is_stalled_ = false;
   std::atomic<std::uint64_t> reads_{0};

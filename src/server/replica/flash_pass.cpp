@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMovedBytesPerStep = std::size_t{16} << 10;
 constexpr std::size_t kPublishedPerStep = 32;
+/// A walk looks at no more than so many for each that it spills.
+constexpr std::uint64_t kObjectsPerSmallValue = 16;
 
 }  // namespace
 
@@ -49,7 +51,8 @@ void FlashPass::leave_table() {
 bool FlashPass::is_worth_a_walk(const Table& table, const Table::Residence& residence,
                                 const Orders& orders) {
   return (residence.stubs != 0 && (orders.promotes || orders.cleans)) ||
-         (orders.spills_small && table.live_count() > residence.stubs) ||
+         (orders.spills_small &&
+          residence.small_values * kObjectsPerSmallValue > table.live_count()) ||
          (orders.spills_from_bytes && residence.spillable_bytes != 0 &&
           residence.spillable_bytes >= table.live_count() * *orders.spills_from_bytes);
 }

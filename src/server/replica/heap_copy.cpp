@@ -271,7 +271,7 @@ std::optional<LoanAnswer> HeapCopy::lend(protocol::Epoch owner_epoch, std::uint6
 }
 
 protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes,
-                                        std::int64_t unrefunded_bytes) {
+                                        std::int64_t price_bytes) {
   const std::lock_guard hold(lock_);
   if (growth_bytes != 0) changed_ = true;
   if (has_bequest_) [[unlikely]] {
@@ -282,7 +282,7 @@ protocol::Balance HeapCopy::book_writes(protocol::Epoch owner_epoch, std::int64_
     growth_bytes -= paid;
     cancel_unusable_credit();
   }
-  if (is_owner(owner_epoch)) return ledger_.spend(account_, growth_bytes, unrefunded_bytes);
+  if (is_owner(owner_epoch)) return ledger_.spend(account_, growth_bytes, price_bytes);
   ledger_.adjust(account_, growth_bytes);
   return {};
 }

@@ -91,7 +91,7 @@ class HeapCopy {
   /// Empty if the owner has been fenced.
   std::optional<LoanAnswer> lend(protocol::Epoch owner_epoch, std::uint64_t bytes, Instant now);
   protocol::Balance book_writes(protocol::Epoch owner_epoch, std::int64_t growth_bytes,
-                                std::int64_t unrefunded_bytes = 0);
+                                std::int64_t price_bytes = 0);
   /// For any other change, which leaves credit alone.
   void book_change(std::int64_t growth_bytes);
   /// Both return false, and do nothing, unless the token is the owner's.

@@ -90,8 +90,7 @@ protocol::CreditGrant Ledger::ask(Account& account, const protocol::AskCredit& r
     room = std::max((room + absorbed) / (kUnusedShareDivisor + 1) * kUnusedShareDivisor,
                     room + std::min<std::int64_t>(firm_slack() + overhead(), 0));
   }
-  if (store_.flash() != nullptr)
-    room = std::min(room, sold_memory_bytes() - unspillable_bytes() - totals_.credit_bytes);
+  if (store_.flash() != nullptr) room = std::min(room, unsold_memory_bytes());
   const std::int64_t quota_room =
       room_under(tenant_limits_, account.tenant, *account.tenant_totals);
   const std::int64_t others_credit =
@@ -140,12 +139,18 @@ void Ledger::leave_loan_line(const Account& account) {
 }
 
 protocol::Balance Ledger::spend(Account& account, std::int64_t growth_bytes,
-                                std::int64_t unrefunded_bytes) {
+                                std::int64_t price_bytes) {
   const std::lock_guard hold(lock_);
   const std::int64_t left = account.totals.credit_bytes - account.debt_bytes - growth_bytes;
   account.debt_bytes = std::max<std::int64_t>(-left, 0);
-  book(account, growth_bytes,
-       std::clamp<std::int64_t>(left - unrefunded_bytes, 0, account.wanted_bytes));
+  const std::int64_t held = account.totals.credit_bytes;
+  book(account, growth_bytes, std::clamp<std::int64_t>(left, 0, account.wanted_bytes));
+  // What was freed may have been on flash.
+  if (store_.flash() != nullptr) {
+    const std::int64_t credit = account.totals.credit_bytes;
+    const std::int64_t backed = credit + std::min<std::int64_t>(unsold_memory_bytes(), 0);
+    book(account, 0, std::min(credit, std::max<std::int64_t>({backed, held - price_bytes, 0})));
+  }
   return balance_of(account.totals);
 }
 
@@ -299,6 +304,10 @@ std::int64_t Ledger::unspillable_bytes() const {
                store_.flash()->room_bytes());
   return capped(store_.compacted_bytes()) - capped(spillable) - expected_bytes_ -
          (margin_bytes_ / 2);
+}
+
+std::int64_t Ledger::unsold_memory_bytes() const {
+  return sold_memory_bytes() - unspillable_bytes() - totals_.credit_bytes;
 }
 
 std::int64_t Ledger::sold_memory_bytes() const {

@@ -91,10 +91,9 @@ class Ledger {
   /// Nobody waits any longer for the account's loan, or behind it. Its credit stays.
   void leave_loan_line(const Account& account);
   bool has_loan_out();
-  /// Books the owner's writes, which spend or earn credit. They spend `unrefunded_bytes` more than
-  /// they grow, which the owner must ask for again.
-  protocol::Balance spend(Account& account, std::int64_t growth_bytes,
-                          std::int64_t unrefunded_bytes);
+  /// Books the owner's writes, which spend or earn credit. It has paid at most `price_bytes` for
+  /// them. With flash, it gets no more of that back, and earns no more, than the memory could hold.
+  protocol::Balance spend(Account& account, std::int64_t growth_bytes, std::int64_t price_bytes);
   /// Books a repair or a drop, which leaves credit alone.
   void adjust(Account& account, std::int64_t growth_bytes);
   /// The same for a copy that now lies elsewhere. See `Allowance::counted_drops`.
@@ -145,6 +144,7 @@ class Ledger {
   /// Both are only for a server with flash.
   std::int64_t unspillable_bytes() const;
   std::int64_t sold_memory_bytes() const;
+  std::int64_t unsold_memory_bytes() const;
 
   Store& store_;
   const std::int64_t capacity_bytes_;

@@ -18,17 +18,6 @@ constexpr std::size_t kUsualRecordBytes = 6 * kCacheLineBytes;
 /// Freeing less is not worth a round trip.
 constexpr std::size_t kLeastKeptBytes = 4096;
 
-/// The owner has paid for all of a write that grows, and gets back the footprint that it replaces.
-/// But if that could spill and the new value cannot, no memory has come free.
-std::int64_t unrefunded_bytes(const ShardCopy& shard, const ContainerWrite& change) {
-  if (change.write.value.size() <= kMostSpilledBytes) return 0;
-  const TableMap* tables = shard.held();
-  const Table* table = tables != nullptr ? tables->find(change.container) : nullptr;
-  const Object* old = table != nullptr ? table->find(change.write.hash, change.write.key) : nullptr;
-  const bool could_spill = old != nullptr && old->value_bytes() <= kMostSpilledBytes;
-  return could_spill ? static_cast<std::int64_t>(old->footprint()) : 0;
-}
-
 }  // namespace
 
 StreamWriter::StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outputs)
@@ -46,7 +35,7 @@ protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write&
               .for_long_logs = !strain.crowded,
               .undo_bytes = strain.undo_bytes,
               .for_tombstones = strain.has_room_for_tombstones};
-  growth_bytes_ = unrefunded_bytes_ = 0;
+  growth_bytes_ = price_bytes_ = 0;
   freed_bytes_.assign(write.sections.size(), 0);
   for (std::size_t section = 0; section < write.sections.size(); ++section) {
     const DataStatus status = gather(owner, write, section);
@@ -59,7 +48,7 @@ protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write&
     if (status == DataStatus::kOk && std::cmp_greater(freed_bytes_[section], least))
       status = DataStatus::kKept;
   }
-  written_.balance = owner.heap->book_writes(owner.epoch, growth_bytes_, unrefunded_bytes_);
+  written_.balance = owner.heap->book_writes(owner.epoch, growth_bytes_, price_bytes_);
   return std::move(written_);
 }
 
@@ -115,15 +104,11 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     const protocol::WriteSection& part = write.sections[section];
     ShardCopy& shard = owner.heap->shard(part.shard);
     if (i != 0) outputs_.serve_reads();
-    // A large value ends its run.
-    const std::int64_t unrefunded =
-        lane_.flash() != nullptr && end != first ? unrefunded_bytes(shard, writes[end - 1]) : 0;
     const Applied applied = shard.write(lane_, {owner.epoch, part.shard_epoch}, part.saved,
                                         writes.subspan(first, end - first), room, part.first_number,
                                         written_.sections[section] == DataStatus::kHeld);
     freed_bytes_[section] -= applied.growth_bytes;
     growth_bytes_ += applied.growth_bytes;
-    if (applied.status == DataStatus::kOk) unrefunded_bytes_ += unrefunded;
     room.undo_bytes -= applied.kept_bytes;
     allowed_.undo_bytes -= applied.kept_bytes;
     if (applied.status == DataStatus::kNoSpace) owner.heap->note_change();
@@ -131,6 +116,10 @@ void StreamWriter::apply_run(const Owner& owner, const protocol::Write& write) {
     for (bool more = applied.has_tail_to_trim; more; more = shard.trim_tail(lane_)) {
       outputs_.serve_reads();
     }
+  }
+  if (lane_.flash() != nullptr) {
+    for (const ContainerWrite& each : writes)
+      price_bytes_ += static_cast<std::int64_t>(each.write.footprint());
   }
   counts_.objects_written.add(writes.size());
   owner.heap->count_writes(writes.size());

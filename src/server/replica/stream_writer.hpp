@@ -39,7 +39,7 @@ class StreamWriter {
   std::vector<Stretch> stretches_;
   protocol::Written written_;
   std::int64_t growth_bytes_ = 0;
-  std::int64_t unrefunded_bytes_ = 0;
+  std::int64_t price_bytes_ = 0;
   std::vector<std::int64_t> freed_bytes_;  // By each section, if the owner may be told.
   Room allowed_;
 };

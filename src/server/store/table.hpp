@@ -155,6 +155,7 @@ class Table {
   struct Residence {
     std::uint64_t spillable_bytes = 0;
     std::uint64_t stubs = 0;
+    std::uint64_t small_values = 0;  // They spill only in need.
   };
   Residence residence();
   /// A scan for the few objects that suit. It leaves out strays, and reads little of the others.
@@ -292,8 +293,12 @@ class Table {
   std::uint32_t newest_epoch_ = 0;
   std::uint64_t newest_number_ = 0;
   Store& store_;
+  struct FlashCounts {  // They only guide the spiller, so they may wrap.
+    std::uint32_t stubs;
+    std::uint32_t small_values;
+  };
   union {
-    std::uint64_t stub_count_ = 0;
+    FlashCounts flash_counts_{0, 0};
     std::uint64_t dismantled_to_;  // Once it is closed.
   };
   std::uint64_t spillable_bytes_ = 0;

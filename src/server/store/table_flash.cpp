@@ -7,21 +7,21 @@
 namespace farheap::server {
 
 void Table::count_residence(Lane& lane, const Object::Header& is, std::int64_t sign) {
-  if (is.spilled && !closed_) stub_count_ += sign;
+  if (is.spilled && !closed_) flash_counts_.stubs += static_cast<std::uint32_t>(sign);
   LaneFlash& flash = *lane.flash();
-  if (!is.may_spill(flash.space)) {
-    // Slots come in whole words.
-    if (!is.spilled && is.value_bytes < kLeastSpilledBytes)
-      flash.small_bytes.add(sign * (is.value_bytes / 8 * 8));
-    return;
+  if (!is.spilled && is.value_bytes != 0 && is.value_bytes < flash.space.least_value_bytes()) {
+    if (!closed_) flash_counts_.small_values += static_cast<std::uint32_t>(sign);
+    flash.small_bytes.add(sign * (is.value_bytes / 8 * 8));  // Slots come in whole words.
   }
+  if (!is.may_spill(flash.space)) return;
   spillable_bytes_ += sign * is.value_bytes;
   flash.spillable_bytes.add(sign * is.value_bytes);
 }
 
 Table::Residence Table::residence() {
   const std::lock_guard hold(lock_);
-  return closed_ ? Residence{} : Residence{spillable_bytes_, stub_count_};
+  return closed_ ? Residence{}
+                 : Residence{spillable_bytes_, flash_counts_.stubs, flash_counts_.small_values};
 }
 
 std::optional<std::uint64_t> Table::pick(std::uint64_t from_hash,
