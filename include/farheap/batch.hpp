@@ -126,7 +126,8 @@ struct Column {
     ints.push_back(value);
     if (!valid.empty()) valid.push_back(1);
   }
-  void push_float(double value) {
+  // The linker must not give the library the copy of a program that is built with -ffast-math.
+  [[gnu::always_inline]] void push_float(double value) {
     if (std::isnan(value)) return push_null();
     floats.push_back(value);
     if (!valid.empty()) valid.push_back(1);

@@ -15,3 +15,9 @@ target_compile_definitions(
           FARHEAP_PLUGIN_WITH_HELPER="$<TARGET_FILE:agent-with-helper>"
           FARHEAP_PLUGIN_HELPER="$<TARGET_FILE:agent-helper>"
           FARHEAP_GREP_EXAMPLE="$<TARGET_FILE:example-agent-plugin>")
+
+add_executable(frame-fast-math fast_math.cc)
+target_compile_options(frame-fast-math PRIVATE -O0 -ffinite-math-only -w)
+target_link_libraries(frame-fast-math PRIVATE farheap)
+add_dependencies(frame_test frame-fast-math)
+add_test(NAME FastMathProgram.ImportsNanAsNull COMMAND frame-fast-math)

@@ -1,6 +1,9 @@
 // A join waits for its first reader, and that changes nothing but its cost.
 #include <gmock/gmock.h>
 
+#include <thread>
+
+#include "base/pause_point.hpp"
 #include "farheap/remote.hpp"
 #include "farheap/vector.hpp"
 #include "frame/model.hpp"
@@ -28,6 +31,20 @@ class DeferredJoinTest : public SmallHeapTest {
   static constexpr std::size_t kPriceRight = kPaid + kPrice;
   Table rows = sample_table(4, 0, 3000);
 };
+
+TEST_F(DeferredJoinTest, AReaderKeepsItsDeadlineWhileAnotherRunsTheJoin) {
+  const DataFrame frame = load("sample");
+  const DataFrame pairs = frame.join(frame, {"id"});
+  PauseGate running("frame.storing_group");
+  std::jthread other([&] { EXPECT_TRUE(same_rows_in_any_order(table_of(pairs), doubled())); });
+  running.wait_until_reached();
+  const FrameView late = pairs.with_options(
+      {.stop = {.deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(20)}});
+  EXPECT_THROW(late.to_batch(), DeadlinePassed);
+  EXPECT_THROW(late.head(1), DeadlinePassed);
+  EXPECT_THROW(late.size(), DeadlinePassed);
+  running.release();
+}
 
 TEST_F(DeferredJoinTest, LeavesOutTheColumnsThatNothingReads) {
   rows = sample_table(4, 0, 60'000);

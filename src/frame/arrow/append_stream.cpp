@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -17,6 +18,7 @@
 
 #include "agents/columns.hpp"
 #include "agents/logical_types.hpp"
+#include "base/default_floats.hpp"
 #include "farheap/errors.hpp"
 #include "frame/arrow/arrow_owner.hpp"
 #include "frame/arrow/export.hpp"
@@ -41,10 +43,11 @@ class StreamSlice {
   /// The batch is not read once this has returned.
   void leave_batch() {
     const std::scoped_lock lock(mutex_);
-    if (!copy_) return;
+    if (has_left_) return;
     rows_ = copy_();
-    copy_ = nullptr;
+    has_left_ = true;
   }
+  bool has_left_batch() const { return has_left_; }
   Batch take() {
     leave_batch();
     return std::move(rows_);
@@ -52,7 +55,8 @@ class StreamSlice {
 
  private:
   std::mutex mutex_;
-  std::function<Batch()> copy_;
+  const std::function<Batch()> copy_;
+  std::atomic<bool> has_left_{false};
   Batch rows_;
   const std::size_t bytes_;
 };
@@ -89,7 +93,7 @@ class StreamSlicer {
           return import_rows(schema(), *batch_.get(), first, count, nans_);
         },
         size);
-    std::erase_if(slices_, [](const auto& earlier) { return earlier.expired(); });
+    std::erase_if(slices_, [](const auto& earlier) { return earlier->has_left_batch(); });
     slices_.push_back(slice);
     row_ += count;
     rows_ += static_cast<std::uint64_t>(count);
@@ -99,9 +103,7 @@ class StreamSlicer {
  private:
   bool next_batch() {
     // The other threads take slices from the front.
-    for (; !slices_.empty(); slices_.pop_back()) {
-      if (const auto slice = slices_.back().lock()) slice->leave_batch();
-    }
+    for (; !slices_.empty(); slices_.pop_back()) slices_.back()->leave_batch();
     batch_ = {};
     row_ = 0;
     check(stream_.get()->get_next(stream_.get(), batch_.get()));
@@ -120,7 +122,7 @@ class StreamSlicer {
   const Nans nans_;
   ArrowOwner<ArrowSchema> schema_;
   ArrowOwner<ArrowArray> batch_;
-  std::vector<std::weak_ptr<StreamSlice>> slices_;
+  std::vector<std::shared_ptr<StreamSlice>> slices_;
   std::size_t row_bytes_ = agents::kCellBytes;
   std::int64_t row_ = 0;
   std::uint64_t rows_ = 0;
@@ -159,6 +161,7 @@ void fit_to(const Schema& schema, const ArrowSchema& stream, Batch& batch) {
 
 std::uint64_t append_stream(DataFrame& frame, ArrowArrayStream* stream, const QueryOptions& options,
                             Nans nans) {
+  const DefaultFloats floats;
   if (stream == nullptr || stream->release == nullptr) {
     throw InvalidArgument("the Arrow stream is null or was released");
   }

@@ -16,6 +16,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/default_floats.hpp"
 #include "base/uncancellable.hpp"
 #include "farheap/arrow.hpp"
 #include "farheap/errors.hpp"
@@ -129,6 +130,7 @@ class QueryStream {
   bool is_half_empty() const { return queue_bytes_ <= queue_limit_bytes_ / 2; }
 
   void scan() {
+    const DefaultFloats floats;
     std::exception_ptr error;
     try {
       scan_rows(job_.value(), [&](unsigned /*thread*/, agents::Columns& rows) -> Delivery {
@@ -185,6 +187,7 @@ class QueryStream {
 }  // namespace frame
 
 void export_arrow(const FrameView& rows, ArrowArrayStream* stream, std::function<void()> poll) {
+  const DefaultFloats floats;
   if (stream == nullptr) throw InvalidArgument("export_arrow needs a stream to fill");
   *stream = frame::QueryStream::make(unwrap(rows), std::move(poll));
 }

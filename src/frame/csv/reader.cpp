@@ -14,6 +14,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/default_floats.hpp"
 #include "base/uncancellable.hpp"
 #include "frame/csv/block_parser.hpp"
 #include "frame/csv/csv_source.hpp"
@@ -273,6 +274,7 @@ class Loader {
 }  // namespace frame
 
 CsvSummary read_csv(DataFrame& frame, std::istream& input, const CsvReadOptions& options) {
+  const DefaultFloats floats;
   const Uncancellable uncancellable;
   frame::check_options(options);
   return frame::Loader(frame, input, std::nullopt, options).run();
@@ -280,6 +282,7 @@ CsvSummary read_csv(DataFrame& frame, std::istream& input, const CsvReadOptions&
 
 CsvSummary read_csv(DataFrame& frame, const std::filesystem::path& file,
                     const CsvReadOptions& options) {
+  const DefaultFloats floats;
   const Uncancellable uncancellable;
   frame::check_options(options);
   std::error_code no_size;

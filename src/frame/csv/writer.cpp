@@ -10,6 +10,7 @@
 #include <span>
 
 #include "agents/logical_types.hpp"
+#include "base/default_floats.hpp"
 #include "base/uncancellable.hpp"
 #include "frame/csv/cells.hpp"
 #include "frame/csv/output_file.hpp"
@@ -174,6 +175,7 @@ void put_text(std::ostream& output, std::string_view text, bool flush) {
 
 std::uint64_t write_csv(const FrameView& rows, std::ostream& output,
                         const CsvWriteOptions& options) {
+  const DefaultFloats floats;
   const Uncancellable uncancellable;
   if (frame::kDelimiters.find(options.delimiter) == std::string_view::npos) {
     throw InvalidArgument("the option `delimiter` must be a comma, a semicolon, a tab or '|'");

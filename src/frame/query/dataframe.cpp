@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "agents/logical_types.hpp"
+#include "base/default_floats.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/bulk_rows.hpp"
 #include "frame/query/check_batch.hpp"
@@ -66,6 +67,7 @@ FrameView DataFrame::select(const std::vector<std::string>& names) && {
 }
 
 void DataFrame::append(const Batch& rows) {
+  const DefaultFloats floats;
   frame::check_batch(rows);
   if (std::ranges::any_of(rows.columns, has_nan)) {
     Batch cleaned = rows;
@@ -92,6 +94,7 @@ void DataFrame::append(const Batch& rows) {
 }
 
 void DataFrame::append(const FrameView& rows) {
+  const DefaultFloats floats;
   const frame::Job job = unwrap(rows).start();
   if (job.schema.empty()) return;
   frame::Appender appender(space(), job.schema, job.resources);

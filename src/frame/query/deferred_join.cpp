@@ -7,6 +7,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/default_floats.hpp"
 #include "base/pause_point.hpp"
 #include "frame/query/binder.hpp"
 #include "frame/query/memory_line.hpp"
@@ -146,8 +147,21 @@ std::shared_ptr<const Source> DeferredJoin::await_rows() {
   return rows;
 }
 
+std::unique_lock<Mutex> DeferredJoin::lock_for(const QueryOptions& reader) {
+  const QueryStop& stop = reader.stop;
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  while (!lock) {
+    stop.check();
+    wait_until([&] {
+      return lock.owns_lock() || lock.try_lock() || stop.token.stop_requested() ||
+             std::chrono::steady_clock::now() >= stop.deadline;
+    });
+  }
+  return lock;
+}
+
 void DeferredJoin::finish(const QueryOptions& reader) {
-  const std::scoped_lock lock(mutex_);
+  const auto lock = lock_for(reader);
   if (failure_) std::rethrow_exception(failure_);
   if (finished_) return;
   if (sides_) run_slice(UINT64_MAX, reader);
@@ -159,7 +173,7 @@ void DeferredJoin::finish(const QueryOptions& reader) {
 
 std::optional<Source> DeferredJoin::first_rows(std::uint64_t left_rows,
                                                const QueryOptions& reader) {
-  const std::scoped_lock lock(mutex_);
+  const auto lock = lock_for(reader);
   // Counting the left side's rows would run all columns of a join there.
   if (!sides_ || left_rows == UINT64_MAX) return std::nullopt;
   if (left_rows > left_rows_done_) {
@@ -206,7 +220,7 @@ void DeferredJoin::let_go() {
 
 std::optional<DeferredJoin::Part> DeferredJoin::part_with(std::vector<std::uint32_t> columns,
                                                           const QueryOptions& reader) {
-  const std::scoped_lock lock(mutex_);
+  const auto lock = lock_for(reader);
   if (!sides_) return std::nullopt;
   if (part_ && std::ranges::includes(part_->columns, columns)) return part_;
   if (columns.empty()) {
@@ -245,6 +259,7 @@ JoinSpec DeferredJoin::spec_of(const std::vector<std::uint32_t>& columns) const 
 
 void DeferredJoin::run(Sides sides, JoinSpec spec, const ObjectSpace& into,
                        const QueryOptions& reader) {
+  const DefaultFloats floats;
   for (View* side : {&sides.left, &sides.right}) {
     side->options.stop = reader.stop;
     if (reader.pool_bytes != 0) side->options.pool_bytes = reader.pool_bytes;

@@ -13,6 +13,7 @@
 #include <cstdint>
 #include <exception>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -63,6 +64,8 @@ class DeferredJoin final : public FrameReader {
 
   /// Has each frame that the join reads finish it before being removed.
   static std::shared_ptr<DeferredJoin> announced(std::shared_ptr<DeferredJoin> join);
+  /// Another reader holds the lock for as long as it runs the join, so this obeys the `stop`.
+  std::unique_lock<Mutex> lock_for(const QueryOptions& reader);
   JoinSpec spec_of(const std::vector<std::uint32_t>& columns) const;
   static void run(Sides sides, JoinSpec spec, const ObjectSpace& into, const QueryOptions& reader);
   /// Appends to the result what the left side's rows before the `end`th add to it.

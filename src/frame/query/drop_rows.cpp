@@ -7,6 +7,7 @@
 #include <array>
 
 #include "agents/row_group.hpp"
+#include "base/default_floats.hpp"
 #include "containers/common/strays.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
@@ -173,6 +174,7 @@ class Cut {
 }  // namespace
 
 void drop_rows_before(const ObjectSpace& space, std::uint64_t row, const QueryOptions& options) {
+  const DefaultFloats floats;
   const std::shared_ptr<FrameState> state = FrameState::for_writer(space);
   const FrameState::Turn turn(*state);
   Header header;

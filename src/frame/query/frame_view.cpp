@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "base/default_floats.hpp"
 #include "frame/query/appender.hpp"
 #include "frame/query/binder.hpp"
 #include "frame/query/deferred_join.hpp"
@@ -19,6 +20,7 @@ using frame::View;
 
 /// A view like this one, with its plan and schema changed.
 FrameView derive(const View& from, FunctionRef<void(Schema&, agents::Plan&)> change) {
+  const DefaultFloats floats;
   auto view = std::make_shared<View>(from);
   if (!view->plan) {
     Job job = from.describe();
@@ -136,17 +138,23 @@ FrameView FrameView::with_options(const QueryOptions& options) const {
 }
 
 Cell FrameView::aggregate(const Aggregate& aggregate) const {
+  const DefaultFloats floats;
   return frame::aggregate(*view_, {{"the aggregate", aggregate}}).row(0).front();
 }
 
 Batch FrameView::aggregate(const std::vector<NamedAggregate>& aggregates) const {
+  const DefaultFloats floats;
   return frame::aggregate(*view_, aggregates);
 }
 
-DataFrame FrameView::collect() const { return {view_->options, frame::collect(view_->start())}; }
+DataFrame FrameView::collect() const {
+  const DefaultFloats floats;
+  return {view_->options, frame::collect(view_->start())};
+}
 
 DataFrame FrameView::group_by(const std::vector<std::string>& keys,
                               const std::vector<NamedAggregate>& aggregates) const {
+  const DefaultFloats floats;
   return {view_->options, frame::group_by(*view_, keys, aggregates)};
 }
 
@@ -157,10 +165,12 @@ DataFrame FrameView::distinct() const {
 }
 
 DataFrame FrameView::sort(const std::vector<SortKey>& keys) const {
+  const DefaultFloats floats;
   return {view_->options, frame::sort(view_->start(), keys, UINT64_MAX, &view_->options)};
 }
 
 DataFrame FrameView::top_k(std::uint64_t k, const std::vector<SortKey>& keys) const {
+  const DefaultFloats floats;
   return {view_->options, frame::top_k(view_->start(), k, keys)};
 }
 
@@ -170,15 +180,17 @@ DataFrame FrameView::join(const FrameView& right, const std::vector<std::string>
 }
 
 void FrameView::for_each_batch(FunctionRef<void(const Batch&)> visit) const {
+  DefaultFloats floats;
   const Job job = view_->start();
   Batch batch(job.schema);
   frame::visit_rows(job, [&](Columns& rows) {
     batch.columns = std::move(rows);
-    visit(batch);
+    floats.call_back([&] { visit(batch); });
   });
 }
 
 Batch FrameView::head(std::uint64_t rows) const {
+  const DefaultFloats floats;
   // Each slice of a join is this many times the last.
   constexpr std::uint64_t kSliceGrowth = 16;
   if (rows == 0 && view_->join) return Batch(schema());
@@ -192,6 +204,7 @@ Batch FrameView::head(std::uint64_t rows) const {
 }
 
 Batch FrameView::gather(std::span<const std::uint64_t> rows) const {
+  const DefaultFloats floats;
   return frame::gather(view_->start(), rows);
 }
 

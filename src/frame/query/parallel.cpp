@@ -3,12 +3,15 @@
 #include <atomic>
 #include <condition_variable>
 #include <exception>
+#include <memory>
 #include <mutex>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "base/fork.hpp"
 #include "base/uncancellable.hpp"
+#include "farheap/errors.hpp"
 #include "farheap/task.hpp"
 
 namespace farheap::frame {
@@ -18,6 +21,9 @@ class OrderedRun {
  public:
   OrderedRun(unsigned threads, FunctionRef<WorkItem()> next)
       : threads_(threads), next_(next), slots_(std::size_t{threads} * 2) {}
+
+  /// A callback may fork. The child lacks the helpers, and may find the lock held.
+  bool is_inherited() const { return process_.is_inherited(); }
 
   void run() {
     guarded([&] { lead(); });
@@ -37,16 +43,23 @@ class OrderedRun {
     for (std::uint64_t delivered = 0; !stopped_.load();) {
       Slot& slot = slots_[delivered % slots_.size()];
       if (!ended_ && offered_ < delivered + slots_.size()) {
-        offer(next_());
+        WorkItem work = next_();
+        check_not_inherited();
+        offer(std::move(work));
       } else if (delivered == offered_) {
         return;
       } else if (slot.ready.exchange(false)) {
         if (slot.delivery) std::exchange(slot.delivery, nullptr)();
+        check_not_inherited();
         ++delivered;
       } else if (!perform_one(0)) {
         wait_until([&] { return slot.ready.load() || stopped_.load(); });
       }
     }
+  }
+
+  void check_not_inherited() const {
+    if (is_inherited()) throw Forked("the query began before a fork(), and this is the child");
   }
 
   void offer(WorkItem work) {
@@ -85,6 +98,7 @@ class OrderedRun {
     try {
       body();
     } catch (...) {
+      if (is_inherited()) throw;
       const std::scoped_lock lock(mutex_);
       if (!error_) error_ = std::current_exception();
       stopped_.store(true);
@@ -92,6 +106,7 @@ class OrderedRun {
     }
   }
 
+  const ProcessMark process_;
   const unsigned threads_;
   const FunctionRef<WorkItem()> next_;
   std::vector<Slot> slots_;
@@ -112,7 +127,11 @@ class OrderedRun {
 
 void run_stream(unsigned threads, FunctionRef<WorkItem()> next) {
   const Uncancellable uncancellable;
-  OrderedRun(threads, next).run();
+  const auto end = [](OrderedRun* run) {
+    if (!run->is_inherited()) std::default_delete<OrderedRun>()(run);
+  };
+  const std::unique_ptr<OrderedRun, decltype(end)> run(new OrderedRun(threads, next));
+  run->run();
 }
 
 void run_ordered(std::uint64_t items, unsigned threads,
