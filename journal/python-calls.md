@@ -33,3 +33,27 @@ A slice is measured before it is copied. The last slice's rows give only the fir
 | **`pipe_with_schema`** | It is called for each use, on the thread that plans the query, before any scan. The sources that a thread plans until one of them is read share one state of each frame. |
 
 **DuckDB's case is open.** Three tries to show it failed, since 1.5.1 merged the scans of one object into one. Two views of a frame are scanned apart. Its scanner gets columns and a filter, and nothing that names the query. The schema is asked for when a relation is made and again by each scan, so that marks no query's start. Sharing the state of any scan that is still open would hide a program's own appends from its next query, while a result is half read or other threads' queries overlap. That is a worse fault.
+
+## What it costs
+
+These are milliseconds, for 0.7 and for the new package, in three alternating runs. Each figure is the best of 3 calls on large inputs, or of 200 to 500 on small ones, and the range is over the runs. The client and three servers shared four cores of a machine whose load was about 100, so only differences of half or more mean much. A table has two integers, a float and a short string. A map has values of 50 bytes. The budget was 256 MiB.
+
+| Call | Small, before | After | Large, before | After |
+|---|---|---|---|---|
+| `append` from pyarrow, 10 rows or 2 million | 0.11–0.25 | 0.09–0.38 | 46–84 | 68–72 |
+| From Polars | 0.15–0.24 | 0.16–0.26 | 39–74 | 36–66 |
+| From pandas | 0.46–0.58 | 0.30–0.43 | 41–73 | 41–70 |
+| From lists, 10 rows or 200,000 | 0.19–0.29 | 0.19–0.27 | 39–55 | 38–55 |
+| From an iterator, in batches of up to 65,536 | 0.03–0.04 | **0.10–0.19** | 29–57 | **72–83** |
+| From 2,000 batches of 100 | | | 41–69 | **86–117** |
+| `to_pandas` | 0.36–0.40 | 0.45–0.52 | 42–72 | 52–68 |
+| The same, with a null among integers | 0.36–0.41 | **0.68–0.70** | 43–86 | **85–159** |
+| A filter through `lazy()` | 0.64–0.87 | 0.56–0.73 | 15–16 | 13–14 |
+| `update`, 10 entries or 500,000 | 0.003–0.005 | 0.003–0.005 | 208–253 | 160–191 |
+| `get_many` | 0.001–0.002 | 0.002 | 93–122 | 85–105 |
+| A loop over `items()` | 0.08–0.13 | 0.06–0.12 | 248–687 | 202–324 |
+| The same, storing each | 0.07–0.10 | 0.07–0.09 | 553–879 | 560–934 |
+
+An append from an iterator takes about twice as long. By reading, each batch now costs two wake-ups, and the iterator waits while it is copied. Copying on the iterator's own thread into a short queue should win that back, and was not tried. `to_pandas` converts a column with a null twice.
+
+Appending 320 rows of 1 MiB on a budget of 32 MiB added 65 MiB to the process on four cores, and 81 on 32. It now adds 52 and 58, in one run each. That is still over the budget, and what holds the rest was not found.

@@ -8,6 +8,6 @@
 
 **Fix.** An inherited run throws after each callback, takes no lock, and is never destroyed.
 
-**Test.** `CallersStateTest.AChildThatReturnsFromACallbackIsThrownForked`.
+**Test.** `CallersStateTest.AChildThatReturnsFromACallbackIsThrownForked`. The same steps hang on 0.7.0. A first version, through `for_each_batch` on a small frame, passed without the fix.
 
 **Cost.** None.
