@@ -317,6 +317,7 @@ void Replica::serve(const Call& call, const protocol::Write& write) {
     }
   }
   reply(call, std::move(written));
+  upkeep_.keep_pace(lane_, outputs_, writer_.erasures());
   if (checkpointer_) checkpointer_->keep_pace(call.frame.size());
 }
 

@@ -36,6 +36,7 @@ protocol::Written StreamWriter::apply(const Owner& owner, const protocol::Write&
               .undo_bytes = strain.undo_bytes,
               .for_tombstones = strain.has_room_for_tombstones};
   growth_bytes_ = price_bytes_ = 0;
+  erasures_ = 0;
   freed_bytes_.assign(write.sections.size(), 0);
   for (std::size_t section = 0; section < write.sections.size(); ++section) {
     const DataStatus status = gather(owner, write, section);
@@ -75,6 +76,7 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
     protocol::WriteRecord record;
     if (!record.decode_from(rest)) return DataStatus::kBadRequest;
     prefetch_bytes(rest.data() + kAheadBytes, kUsualRecordBytes);
+    erasures_ += record.erased ? 1 : 0;
     const Write change{.key = record.key,
                        .value = record.value,
                        .version = {owner.epoch, number},

@@ -14,6 +14,8 @@ class StreamWriter {
   StreamWriter(Holdings& holdings, std::size_t worker, Outputs& outputs);
 
   protocol::Written apply(const Owner& owner, const protocol::Write& write);
+  /// In the last frame, with those that were refused.
+  std::size_t erasures() const { return erasures_; }
 
  private:
   /// Each section may meet a shard that has left the cache, which costs as much as several writes.
@@ -40,6 +42,7 @@ class StreamWriter {
   protocol::Written written_;
   std::int64_t growth_bytes_ = 0;
   std::int64_t price_bytes_ = 0;
+  std::size_t erasures_ = 0;
   std::vector<std::int64_t> freed_bytes_;  // By each section, if the owner may be told.
   Room allowed_;
 };

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "server/replica/heap_copy.hpp"
+#include "server/replica/outputs.hpp"
 
 namespace farheap::server {
 
@@ -24,6 +25,15 @@ class UpkeepQueue {
     if (freed_bytes != 0) next.heap->book_change(-static_cast<std::int64_t>(freed_bytes));
     if (more) shards_.push_back(std::move(next));
     return true;
+  }
+
+  /// Forgets tombstones faster than a writer makes them, however busy the worker is.
+  void keep_pace(Lane& lane, Outputs& outputs, std::size_t erasures) {
+    constexpr std::size_t kErasuresPerStep = 8;  // A step forgets twice as many.
+    for (std::size_t done = 0; done < erasures && step(lane); done += kErasuresPerStep) {
+      lane.quiesce();
+      outputs.serve_reads();
+    }
   }
 
  private:
