@@ -40,7 +40,7 @@ The first version looked for reads after every 8 KiB of checksums, on the guess 
 ## What it does not do
 
 - Corruption lasts until the next pass: about 4 minutes for each GiB that a worker has, and at least one. A death within that time still loses the key.
-- It does not read a disk's files. A rotten checkpoint shows at the next start, and costs only that copy.
+- It does not read a disk's files. [They are replaced weekly instead](bugs/checkpoint-rots-unseen.md).
 - An object that is corrupt in every copy is found, logged and asked for again in each pass.
 
 In the simulator a third of the seeds scrub every second, and must end with nothing corrupt that a twin has sound. The others keep the default, so that corruption lasts long enough to meet other faults.

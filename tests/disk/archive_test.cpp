@@ -327,6 +327,47 @@ TEST_F(ArchiveTest, ADamagedCheckpointCostsOnlyItsShard) {
   EXPECT_EQ(server->describe(1), other);
 }
 
+TEST_F(ArchiveTest, AnIdleDisksRottenFilesAreReplacedWithinAWeek) {
+  put(0, 1, "in a checkpoint");
+  outlive_the_log();
+  put(1, 1, "in the log");
+  server->settle();
+  const std::array before{server->describe(0), server->describe(1)};
+  const std::uint64_t sync_count = server->archive->log().sync_count();
+  for (int week = 0; week < 2; ++week) {
+    for (const auto& [file, bytes] : disk.list()) {
+      if (file.starts_with("shard") || file.starts_with("log")) disk.corrupt(file);
+    }
+    const std::uint64_t written_bytes = disk.written_bytes();
+    server->sleep_for(std::chrono::days(6));
+    server->settle();
+    EXPECT_EQ(disk.written_bytes(), written_bytes);
+    server->sleep_for(std::chrono::days(1));
+    server->settle();
+  }
+  EXPECT_EQ(server->archive->log().sync_count(), sync_count);
+  cut_power();
+  EXPECT_EQ(server->describe(0), before[0]);
+  EXPECT_EQ(server->describe(1), before[1]);
+}
+
+TEST_F(ArchiveTest, ComesBackFromAPowerCutAtAnyStepOfARenewal) {
+  put(0, 1, "value");
+  outlive_the_log();
+  const std::array before{server->describe(0), server->describe(1)};
+  for (int steps = 0; steps < 40; ++steps) {
+    server->settle();
+    server->sleep_for(std::chrono::days(7));
+    for (int step = 0; step < steps; ++step) {
+      server->work();
+      disk.step();
+    }
+    cut_power();
+    ASSERT_EQ(server->describe(0), before[0]) << steps;
+    ASSERT_EQ(server->describe(1), before[1]) << steps;
+  }
+}
+
 TEST_F(ArchiveTest, KeepsWhatAFillBroughtAndWhatItsWritesReplaced) {
   const std::string key = script.key(0, 1);
   const std::string held_key = script.key(0, 2);

@@ -29,6 +29,7 @@ class LoneReplica final : private Outputs {
   void ask(protocol::DataRequest::Body request);
   /// Lets 10 ms pass, and does up to so many slices of work.
   void work(int slices = 1'000'000);
+  void sleep_for(Duration time) { now_ += time; }
   /// Works until the disk has a census, and all the checkpoints that are due.
   void settle();
 

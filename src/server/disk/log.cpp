@@ -195,6 +195,7 @@ void Log::tick(Instant now, std::uint64_t stored_bytes) {
     // The census itself is left out, since its loss need cost nothing.
     after_sync_.emplace_back(wanted_, [this, through = wanted_ - 1] { mark_.raise(through); });
   }
+  renew_files();
   cut();
   const bool retries = now >= next_retry_ && must_retry_.exchange(false);
   if (retries) next_retry_ = now + kFullDiskPause;

@@ -15,6 +15,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "base/clock.hpp"
@@ -179,6 +180,7 @@ class Log {
   void set_needs_from(CopyName name, Copy& copy, Position from);
   void set_checkpoint(CopyName name, Copy& copy, Checkpoint checkpoint);
   void remove_after_sync(std::string file);
+  void renew_files();
   void cut();
   void spend(Segment segment);
   void remove_spent_segment();
@@ -227,6 +229,8 @@ class Log {
   Instant next_retry_;
   Instant next_removal_;
   Instant next_checkpoint_;
+  std::optional<Instant> next_renewal_;  // A start has just read every file.
+  Position renewed_through_ = 0;         // Segments that start by this entry are to go.
 
   // These belong to whoever has set `is_writing_`.
   Batch writing_;

@@ -3,6 +3,9 @@
 // Checkpoints start when the log passes three quarters of the stored footprint, counting what the
 // checkpoints hold beyond that footprint. So each byte that is saved is written about 2.3 times,
 // and the files hold about twice the stored bytes at most.
+//
+// Files are read only at a start, so one could rot unseen. Each is therefore replaced once a week,
+// from memory, which scrubbing checks.
 #include <algorithm>
 
 #include "server/disk/log.hpp"
@@ -17,6 +20,7 @@ constexpr std::int64_t kLeastBytesPerUs = 16;
 constexpr std::int64_t kMostAllowedBytes = std::int64_t{32} << 20;
 constexpr Duration kLongestRemovalPause = std::chrono::milliseconds(500);
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+constexpr Duration kRenewalInterval = std::chrono::days(7);
 
 }  // namespace
 
@@ -135,6 +139,22 @@ void Log::spend(Segment segment) {
   }
 }
 
+// A checkpoint is named after its copy's last entry, so an idle copy needs one that changes
+// nothing. No such copy is being written out.
+void Log::renew_files() {
+  if (!next_renewal_) next_renewal_ = now_ + kRenewalInterval;
+  if (now_ < *next_renewal_ || health_ != Health::kSound) return;
+  next_renewal_ = now_ + kRenewalInterval;
+  for (auto& [name, copy] : contents_.copies) {
+    if (copy.needs_from != 0 || copy.checkpoint.last == 0) continue;
+    append(name, copy.last, Kind::kExtent,
+           [](Batch& batch) { batch.put(disk_format::ExtentChange().bytes()); });
+    copy.last = contents_.last;
+    set_needs_from(name, copy, copy.last);
+  }
+  renewed_through_ = contents_.last;
+}
+
 void Log::cut() {
   std::deque<Segment>& segments = contents_.segments;
   while (segments.size() > 1 && (needs_.empty() || needs_.begin()->first >= segments[1].first)) {
@@ -147,7 +167,8 @@ void Log::cut() {
   const std::uint64_t stale_bytes = checkpoint_bytes_ - std::min(checkpoint_bytes_, whole_bytes);
   const std::uint64_t most_bytes =
       (whole_bytes / 4 * 3) + least_bytes_ + (kSparePreambles * preamble_bytes_);
-  wants_checkpoint_ = log_bytes_ + stale_bytes > most_bytes;
+  wants_checkpoint_ =
+      log_bytes_ + stale_bytes > most_bytes || segments.front().first <= renewed_through_;
   is_far_behind_ = log_bytes_ + stale_bytes > most_bytes / 4 * 7;
   is_outrunning_ = log_bytes_ > (most_bytes / 4 * 7) + kMostUnsyncedBytes;
   if (wants_checkpoint_ && segments.size() == 1 && !std::exchange(wants_new_segment_, true)) {
