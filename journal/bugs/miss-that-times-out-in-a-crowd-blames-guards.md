@@ -11,3 +11,5 @@
 **Test.** `BlamedGuardsTest.*`, which fails without the fix.
 
 **Cost.** None.
+
+**What is left.** 400 seeds then passed, but one of 100 with handovers and migrations too still threw it. From reading, 64 guards can pin all 64 segments of that budget, and a miss can lose each one that comes free to newer callers. Waiters for room have no line. That is open.

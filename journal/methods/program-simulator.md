@@ -106,7 +106,7 @@ Use `add_lone_step` for a call that is not atomic, and wait only through `linger
 ## Planted bugs
 
 `planted/` has a patch for each of twelve bugs that the library once had. The script plants each in a copy of the tree, and prints the first
-seed that fails. The [journal](../program-simulator.md) has the results.
+seed that fails. With the last two planted together, 6 of 16 seeds with `--storms` failed, and 1 of 600 with `--migrations`. The [journal](../program-simulator.md) has the results.
 
 ```sh
 tests/program_sim/planted/run /tmp/planted

@@ -91,11 +91,12 @@ void Storm::dirty_the_budget() {
 // Its misses take the room that is kept for them, and its guards keep that from coming back.
 void Storm::hold_ballast() {
   while (is_raging()) {
-    model_.attempt("holding ballast", [&] {
+    const bool has_held = model_.attempt("holding ballast", [&] {
       const auto guard = ballast_->find(below(ballast_keys_));
       if (!guard) model_.fail("a temporary lost a value");
       ProgramModel::rest(std::chrono::microseconds(below(150'000)));
     });
+    if (!has_held) ProgramModel::rest(1ms);  // A refusal takes no simulated time.
   }
 }
 
