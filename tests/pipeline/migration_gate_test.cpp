@@ -91,6 +91,20 @@ TEST_F(MigrationGateTest, AcceptsNoCopyOfAUniqueFieldBeforeTheFreeze) {
   });
 }
 
+// It flushes there, and a flush waits for that write's pin.
+TEST_F(MigrationGateTest, HoldsUpNoWriteWhileItSettlesWhatWasCarriedOver) {
+  using Owners = HashMap<int, UniqueField<int>>;
+  heap().root<Owners>("root").put(1, make_unique<int>(heap(), 1));
+  auto other = heap().root<Owners>("other");
+  const PauseAction settling("carried.settling", [&] {
+    on_new_thread([&] { other.put(1, make_unique<int>(heap(), 2)); });
+  });
+  migrate_root<Owners, Owners>(heap(), "root", 1, [](const Owners& old, Owners& fresh) {
+    for (const auto& [key, field] : old) fresh.put(key, field);
+  });
+  EXPECT_EQ(other.get(1)->load(), 2);
+}
+
 TEST_F(MigrationGateTest, ComesAfterItsThreadsDroppedWrites) {
   auto root = heap().root<Numbers>("root");
   root.put(0, 0);

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/pause_point.hpp"
 #include "containers/common/bytes_of.hpp"
 #include "containers/ownership/owner_marks.hpp"
 #include "farheap/codec.hpp"
@@ -28,9 +29,9 @@ void CarriedClaims::start_here(const ObjectSpace& objects, const runtime::Space*
   const std::lock_guard lock(mutex_);
   if (migrations_ == 0) {
     if (list_) settle_list();
-    list_ = objects.make_temporary();
-    has_list_ = true;
+    set_list(objects.make_temporary());
   }
+  const std::lock_guard for_writers(writers_mutex_);
   successors_.insert(successor);
   ++migrations_;
 }
@@ -62,7 +63,10 @@ void CarriedClaims::end_with_extensions(const runtime::Space* successor) {
 
 void CarriedClaims::end_here(const runtime::Space* successor) {
   const std::lock_guard lock(mutex_);
-  successors_.erase(successors_.find(successor));
+  {
+    const std::lock_guard for_writers(writers_mutex_);
+    successors_.erase(successors_.find(successor));
+  }
   if (--migrations_ == 0) settle_list();
 }
 
@@ -77,6 +81,7 @@ void CarriedClaims::extend_to(std::uint64_t heap) {
 
 // An object is in doubt before its entry or its mark goes.
 void CarriedClaims::settle_list() {
+  pause_point("carried.settling");
   for (ObjectScan scan = list_->scan(); scan.next();) {
     const std::uint64_t object = Stored<std::uint64_t>::load(scan.key());
     marks_.put_in_doubt(object);
@@ -89,12 +94,17 @@ void CarriedClaims::settle_list() {
     });
   }
   replacement_number_ = 0;
-  has_list_ = false;
-  list_.reset();
+  set_list(std::nullopt);
+}
+
+void CarriedClaims::set_list(std::optional<ObjectSpace> next) {
+  const std::lock_guard lock(writers_mutex_);
+  list_.swap(next);
+  has_list_ = list_.has_value();
 }
 
 std::optional<ObjectSpace> CarriedClaims::list() {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(writers_mutex_);
   return list_;
 }
 
@@ -122,7 +132,7 @@ bool CarriedClaims::try_take_replacement(std::uint64_t object) {
 }
 
 bool CarriedClaims::outlasts_crash(const runtime::Space* holder) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(writers_mutex_);
   return holder == nullptr || (holder->is_flushed() && !successors_.contains(holder));
 }
 

@@ -50,6 +50,7 @@ class CarriedClaims {
   using End = void (CarriedClaims::*)(const runtime::Space* successor);
 
   std::optional<ObjectSpace> list();
+  void set_list(std::optional<ObjectSpace> next);
   bool try_take_listed(ObjectId id);
   void mark_if_exposed(ObjectId id, const runtime::Space* holder);
   void mark_listed(const ObjectSpace& listed, std::uint64_t object);
@@ -66,7 +67,10 @@ class CarriedClaims {
   OwnerMarks& marks_;
   std::atomic<int> migrations_{0};
   std::atomic<bool> has_list_{false};
+  /// Its holder may flush, so nobody with a write pin may wait for it.
   Mutex mutex_;
+  /// For them, this guards `list_` and `successors_`. Its holder never waits.
+  Mutex writers_mutex_;
   /// An entry's value is its mark's number, or empty.
   std::optional<ObjectSpace> list_;
   /// Marks with this number stand for entries, so that the pool need not hold both.
