@@ -21,6 +21,8 @@ Two things had to differ from a close.
 - **Migrations run side by side.** A migration used to be one whole call, so that a handover waits for it. A second one would then wait for the first one's conversion, and two would wait for each other. An `OpenMigration` keeps its caller inside for every keeper but this one, which sees only its single changes.
 - **The program goes on afterwards.** A close keeps others out for as long as anyone inside makes progress. A migration beside a long sort would thus stop every writer of the heap. So it lets the others in after 50 ms, as a close does at a stall, and tries again when the slow callers have left, or after a wait that doubles from 1 s.
 
+The first version gave up one timeout after it began, as a close does. A simulator's seed then failed it beside two sorts in turn, each shorter than the timeout. The time now starts again whenever the slow callers have left. No ordinary test covers that.
+
 ## The cost
 
 No write through an open gate has a new test. The end of a `WholeCall` reads one more word.

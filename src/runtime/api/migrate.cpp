@@ -44,10 +44,11 @@ void freeze_behind_gate(runtime::Space& space, std::string_view key) {
   pause_point("freeze.awaiting");
   const auto turn = heap.lock_in_line(heap.gate().migrations_turn());
   runtime::ShutGate gate(heap.gate(), runtime::HeapGate::Keeper::kMigration);
-  const Instant deadline = Clock::now() + heap.timeout();
   const runtime::Caller& caller = runtime::Caller::current();
   const auto drain = [&] {
-    const auto gives_up = [&] { return Clock::now() >= deadline || caller.is_cut_short(); };
+    const auto gives_up = [&] {
+      return Clock::now() - gate.last_progress() >= heap.timeout() || caller.is_cut_short();
+    };
     if (gate.drain(gives_up, [&] { heap.check_owned(); })) return;
     caller.check_not_cut_short();
     throw Unavailable("a root of heap \"" + heap.name() +

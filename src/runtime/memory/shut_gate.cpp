@@ -76,13 +76,15 @@ bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall)
     if (is_held()) return true;
     if (gives_up()) return false;
     if (gate_.mark() != before && keeper_ != HeapGate::Keeper::kMigration) continue;
-    std::ranges::copy(drain_.slow_callers(), std::back_inserter(held_back));
+    const std::vector<const Caller*> slow = drain_.slow_callers();
+    std::ranges::copy(slow, std::back_inserter(held_back));
     gate_.hold_back(keeper_, held_back);
     on_stall();
     if (!wait_for(time_to_leave, [this] { return drain_.slow_callers().empty(); })) {
       time_to_leave *= 2;
       held_back.clear();
     }
+    if (!slow.empty() && drain_.slow_callers().empty()) last_progress_ = Clock::now();
     gate_.set_stage(keeper_, HeapGate::Stage::kDraining);
     drain_.start_over();
   }

@@ -51,6 +51,8 @@ class ShutGate {
   bool drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall = [] {});
   /// False once a caller has had to be let in. The gate must then drain again, and a flush follow.
   bool is_held() const { return gate_.stage(keeper_) >= HeapGate::Stage::kHeld; }
+  /// When it was shut, or the callers that had stalled a drain had last all left.
+  Instant last_progress() const { return last_progress_; }
   bool try_seal() { return gate_.try_seal(keeper_); }
 
  private:
@@ -60,6 +62,7 @@ class ShutGate {
   HeapGate& gate_;
   const HeapGate::Keeper keeper_;
   GateDrain drain_;
+  Instant last_progress_ = Clock::now();
   CallCleanup<std::function<void()>> at_end_{[this] { open_unless_sealed(); }};
 };
 
