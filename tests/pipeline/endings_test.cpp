@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstdlib>
 #include <future>
@@ -76,6 +77,33 @@ void exit_in_visitor(Progress& /*progress*/, std::uint64_t is_held_up) {
 const VictimRole kExitsInVisitor("exits-in-visitor", exit_in_visitor<false>);
 const VictimRole kExitsInNoexceptVisitor("exits-in-noexcept-visitor", exit_in_visitor<true>);
 
+struct StayHalfWay {
+  using Note = bool;
+  void update(std::uint64_t /*key*/, Twins& twins, Note& /*note*/) const noexcept {
+    ++twins.first;
+    *is_inside = true;
+    for (;;) std::this_thread::sleep_for(std::chrono::hours(1));
+  }
+
+  std::atomic<bool>* is_inside = nullptr;
+};
+
+// With no end to the timeout, a flush that waits for the visitor hangs the test.
+const VictimRole kExitsBesideVisitor("exits-beside-visitor", [](Progress&,
+                                                                std::uint64_t is_held_up) {
+  Heap heap = Heap::open("test", {.timeout = std::chrono::hours(1)});
+  const TwinMap map = unsaved_twos(heap);
+  std::atomic<bool> is_inside{false};
+  std::thread([&] {
+    Pipeline<std::uint64_t, Twins, StayHalfWay> pipeline(map, StayHalfWay{&is_inside});
+    start_raise(pipeline);
+    if (is_held_up != 0) hold_up(pipeline, map);
+    pipeline.wait();
+  }).detach();
+  wait_until([&] { return is_inside.load(); });
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
 class PipelineEndingTest : public SmallHeapTest {
  protected:
   std::optional<Twins> twins(std::uint64_t key) { return heap().root<TwinMap>("twins").get(key); }
@@ -84,6 +112,14 @@ class PipelineEndingTest : public SmallHeapTest {
 TEST_F(PipelineEndingTest, AnExitInAVisitorUndoesItsChangeAndSavesEarlierWrites) {
   for (const std::uint64_t is_held_up : {0U, 1U}) {
     EXPECT_EQ(Victim(kExitsInVisitor, is_held_up).wait(), 0) << is_held_up;
+    EXPECT_EQ(twins(0), (Twins{2, 2})) << is_held_up;
+    close_heap();
+  }
+}
+
+TEST_F(PipelineEndingTest, AnExitBesideAVisitorThatStaysSavesTheValueFromBeforeIt) {
+  for (const std::uint64_t is_held_up : {0U, 1U}) {
+    EXPECT_EQ(Victim(kExitsBesideVisitor, is_held_up).wait(), 0) << is_held_up;
     EXPECT_EQ(twins(0), (Twins{2, 2})) << is_held_up;
     close_heap();
   }

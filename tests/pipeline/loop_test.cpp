@@ -1,4 +1,5 @@
 #include "pipeline/loop_test.hpp"
+#include "base/pause_point.hpp"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -169,6 +170,32 @@ TEST_F(LoopTest, ABacklogStaysInLineOnceStacksHaveHalfOfTheMappings) {
   resume_pool();
   for (auto& visit : visits) EXPECT_EQ(result_of(loop, std::move(visit)).visits.at(0).note, 1U);
   for (auto& insert : inserts) EXPECT_FALSE(result_of(loop, std::move(insert)));
+}
+
+TEST_F(LoopTest, WaitingVisitsStayInLineWhileMemoryHasNoRoomForStacks) {
+  constexpr std::uint64_t kKeys = 200;
+  const Tabs map = fill(kKeys);
+  Loop loop;
+  Additions pipeline(loop, map);
+  std::vector<Operation<Additions::Result>> visits(kKeys);
+  runtime::StackRoom& room = runtime::StackRoom::of_this_process();
+  const std::size_t stacks_before = room.stacks();
+  {
+    std::optional<PauseGate> before_revising;
+    runtime::core_of(map.space()).heap().engine().background().call([&] {
+      before_revising.emplace("limit.looking");
+      room.revise(0, 0);
+    });
+    const absl::Cleanup lift = [&] { room.lift(); };
+    std::vector<ReadGuard<Tab>> in_their_way;
+    for (std::uint64_t key = 0; key < kKeys; ++key) {
+      in_their_way.push_back(map.find(key));
+      visits[key] = pipeline.try_visit(additions(key, 1));
+    }
+    poll_a_while(loop);
+    EXPECT_LT(room.stacks(), stacks_before + (kKeys / 2));
+  }
+  for (auto& visit : visits) EXPECT_EQ(result_of(loop, std::move(visit)).visits.at(0).note, 1U);
 }
 
 TEST_F(LoopTest, APutThatNeedsCreditOrRoomEndsAtItsDeadline) {

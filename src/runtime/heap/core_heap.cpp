@@ -289,7 +289,7 @@ bool CoreHeap::has_write_guard() const {
   PinTable::look_at_guards(engine_->store().arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
     // A group's pins rest too, but the gate can drain those, unless their thread is in `exit`.
     if (pins.has_open_change() && !AbandonedPins::is_exiting()) return;
-    found = found || (!pins.is_in_callback(pin) && contains(pins.entry(pin)));
+    found = found || (!pins.is_in_update(pin) && contains(pins.entry(pin)));
   });
   return found;
 }
@@ -299,7 +299,7 @@ bool CoreHeap::is_in_update() {
     return RevocableCall::outermost(*caller, gate()).has_value();
   });
   PinTable::look_at_guards(engine_->store().arena.whole(), [&](PinTable& pins, PinTable::Pin pin) {
-    found = found || (pins.is_in_callback(pin) && contains(pins.entry(pin)));
+    found = found || (pins.is_in_update(pin) && contains(pins.entry(pin)));
   });
   return found;
 }

@@ -165,6 +165,7 @@ class CoreSpace final : public Space, public SavedContainer {
 
   /// For an entry that the caller has locked, before any change.
   void show_to_change_watches(const Entry& entry);
+  static PinTable::Pin slot_of(const WritePin& pin) { return pin.slot_; }
   /// It never waits.
   void keep_old_size(WritePin& pin);
   /// With no room for a copy of an unsaved value, it sends that to the pool, or throws.

@@ -83,7 +83,10 @@ void CoreSpace::save_earlier_write(PinTable& pins, PinTable::Pin slot) {
   if (temporary_ || !(entry.has(State::kDirty) || save_requests().asks_for(key))) return;
   Outbox::Copy copy{{&entry, hash(key)}, &source_};
   Outbox::Copy::Content earlier{};
-  if (pins.is_changed(slot)) {
+  if (const char* const before = pins.value_before_visitor(slot)) {
+    earlier = {true, {before, entry.value_bytes()}};
+    copy.earlier = &earlier;
+  } else if (pins.is_changed(slot)) {
     const OldValue* const old = pins.old_value(slot);
     if (old == nullptr) return;
     const std::string_view value =

@@ -135,6 +135,20 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
   /// program's.
   void set_in_callback(Pin pin, bool is_in) { place(pin).in_callback = is_in; }
   bool is_in_callback(Pin pin) { return place(pin).in_callback; }
+  /// A visitor's pin is at rest between these, while it changes the value in place. `old_value` is
+  /// a copy from before, which an exit can save.
+  void begin_visitor(Pin pin, const char* old_value) {
+    place(pin).before_visitor = old_value;
+    end_call(pin);
+  }
+  void end_visitor(Pin pin) {
+    begin_call(pin);
+    place(pin).before_visitor = nullptr;
+  }
+  /// Null unless a visitor is running on it.
+  const char* value_before_visitor(Pin pin) { return place(pin).before_visitor; }
+  /// Whether a pin that is at rest is an update's or a visitor's, and so no guard of the program's.
+  bool is_in_update(Pin pin) { return is_in_callback(pin) || value_before_visitor(pin) != nullptr; }
   /// Calls `look`, if the caller is still writing this entry, with visitors held off. Throws
   /// `UsageError` if a guard has begun to change it: the reader may be another coroutine.
   void look_at_own_write(const Entry& entry, FunctionRef<void()> look) const;
@@ -218,6 +232,7 @@ class PinTable final : public Caller, public std::enable_shared_from_this<PinTab
     mutable Entry* entry = nullptr;
     /// Of a write pin.
     Gates gates = 0;
+    const char* before_visitor = nullptr;
     mutable bool at_rest = false;
     bool write = false;
     bool changed = false;

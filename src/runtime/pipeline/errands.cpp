@@ -242,7 +242,7 @@ template <bool kWrites>
     space_.show_to_change_watches(*entry);
   }
   running_ = &errand;
-  const VisitStage stage = visit(errand, *entry, kWrites);
+  const VisitStage stage = visit(errand, *entry, pin, kWrites);
   kWrites ? space_.end_write_in_place(pins, pin, stage == VisitStage::kVisited)
           : pins.end_read(pin);
   end(errand, stage);
@@ -280,15 +280,16 @@ template <bool kWrites>
   return true;
 }
 
-[[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry, bool writes) {
+[[gnu::always_inline]] inline VisitStage Errands::visit(Errand& errand, Entry& entry,
+                                                        std::uint32_t pin, bool writes) {
   ++accesses_;
   space_.sample(errand.hash, entry, Touch::kUse);
   if (entry.has(State::kAbsent)) [[unlikely]]
     return VisitStage::kAbsent;
   try {
-    const std::string_view value = entry.value();
-    call_visitor(calls_, circle_.visitor_of(errand.from), entry.key(),
-                 {const_cast<char*>(value.data()), value.size()}, writes, errand.note, old_value_);
+    const void* const visitor = circle_.visitor_of(errand.from);
+    writes ? call_updater(calls_, visitor, *pins_, pin, entry, errand.note, old_value_)
+           : call_visitor(calls_, visitor, entry.key(), entry.value(), false, errand.note);
     return VisitStage::kVisited;
   } catch (...) {
     errand.note = note_for(std::current_exception());
@@ -319,7 +320,7 @@ void Errands::want(Errand& errand) {
     VisitStage stage = VisitStage::kVisited;
     try {
       call_visitor(calls_, circle_.visitor_of(errand.from), reading->key,
-                   {reading->value, reading->value_bytes}, false, errand.note, old_value_);
+                   {reading->value, reading->value_bytes}, false, errand.note);
     } catch (...) {
       errand.note = note_for(std::current_exception());
       stage = VisitStage::kThrew;

@@ -87,7 +87,7 @@ class Errands {
   /// returned.
   bool give_up_update(const Errand& errand, std::uint32_t pin);
   bool put_off(const Errand& errand);
-  VisitStage visit(Errand& errand, Entry& entry, bool writes);
+  VisitStage visit(Errand& errand, Entry& entry, std::uint32_t pin, bool writes);
   /// For the one whose visitor has called `exit`.
   void abandon(Errand& errand);
   void end(const Errand& errand, VisitStage stage);

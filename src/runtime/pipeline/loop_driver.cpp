@@ -328,8 +328,7 @@ void LoopDriver::expire_overdue(Instant now) {
 void LoopDriver::begin_calls() {
   Scheduler& scheduler = Scheduler::of_this_thread();
   for (std::size_t left = calls_to_begin_.size(); left != 0 && !calls_to_begin_.empty(); --left) {
-    const bool has_room = scheduler.has_stack() && scheduler.has_spare_mappings();
-    if (!calls_to_begin_.front()->is_done && !has_room) return;
+    if (!calls_to_begin_.front()->is_done && !scheduler.has_spare_stack()) return;
     const std::shared_ptr<Work> work = std::move(calls_to_begin_.front());
     calls_to_begin_.pop_front();
     if (work->is_done) continue;

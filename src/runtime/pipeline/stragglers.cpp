@@ -22,6 +22,14 @@ namespace {
 
 constexpr std::size_t kStragglersFetchedTogether = 16;
 
+VisitOutcome outcome_of(detail::VisitRequest& request, FunctionRef<void()> call) try {
+  call();
+  return VisitOutcome::kVisited;
+} catch (...) {
+  request.batch->note_error(std::current_exception());
+  return VisitOutcome::kFailed;
+}
+
 }  // namespace
 
 auto Stragglers::Crew::stand_by_for(auto step) {
@@ -57,7 +65,7 @@ void Stragglers::take_on() {
 // While a batch is in line there is always a task, which goes on to it when its own has ended.
 void Stragglers::start_tasks() {
   Scheduler& scheduler = Scheduler::of_this_thread();
-  while (!in_line_.empty() && (!any() || scheduler.has_spare_mappings())) {
+  while (!in_line_.empty() && (!any() || scheduler.has_spare_stack())) {
     scheduler.start(crew_->tasks, [this, handle = space_] { serve_line(); });
   }
 }
@@ -178,25 +186,21 @@ VisitOutcome Stragglers::visit(detail::VisitRequest& request) const {
   const std::string key(request.key);
   if (!request.writes) {
     const ReadPin pin = crew_->stand_by_for([&] { return space.read(key, Access::kNormal); });
-    return pin ? call(request, pin.bytes()) : VisitOutcome::kAbsent;
+    if (!pin) return VisitOutcome::kAbsent;
+    return outcome_of(request, [&] {
+      call_visitor(calls_, visitor_, request.key, pin.bytes(), false, request.note);
+    });
   }
   WritePin pin = crew_->stand_by_for([&] { return space.write(key, Access::kNormal); });
   if (!pin.exists()) return VisitOutcome::kAbsent;
-  const VisitOutcome outcome = call(request, pin.view());
+  const VisitOutcome outcome = outcome_of(request, [&] {
+    PinTable& pins = Scheduler::pins();
+    const PinTable::Pin slot = CoreSpace::slot_of(pin);
+    std::string old_value;
+    call_updater(calls_, visitor_, pins, slot, pins.entry(slot), request.note, old_value);
+  });
   if (outcome == VisitOutcome::kVisited) pin.bytes();  // This marks it as changed.
   return outcome;
-}
-
-VisitOutcome Stragglers::call(detail::VisitRequest& request, std::string_view value) const {
-  try {
-    std::string old_value;
-    call_visitor(calls_, visitor_, request.key, {const_cast<char*>(value.data()), value.size()},
-                 request.writes, request.note, old_value);
-    return VisitOutcome::kVisited;
-  } catch (...) {
-    request.batch->note_error(std::current_exception());
-    return VisitOutcome::kFailed;
-  }
 }
 
 }  // namespace farheap::runtime

@@ -86,7 +86,6 @@ class Stragglers {
   void prefetch(std::span<detail::VisitRequest* const> requests) const;
   void await_dropped_writes(const detail::VisitRequest& request) const;
   VisitOutcome visit(detail::VisitRequest& request) const;
-  VisitOutcome call(detail::VisitRequest& request, std::string_view value) const;
 
   const ObjectSpace& space_;
   const detail::VisitorCalls& calls_;

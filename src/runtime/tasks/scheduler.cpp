@@ -167,8 +167,8 @@ bool Scheduler::has_stack() const {
   return needs_no_room() || StackRoom::of_this_process().has_room();
 }
 
-bool Scheduler::has_spare_mappings() const {
-  return needs_no_room() || StackRoom::of_this_process().has_spare_mappings();
+bool Scheduler::has_spare_stack() const {
+  return has_stack() && (needs_no_room() || StackRoom::of_this_process().has_spare_mappings());
 }
 
 void Scheduler::wait_for_stack() {

@@ -64,8 +64,9 @@ class Scheduler {
   void yield();
   /// Whether memory allows another task.
   bool has_stack() const;
-  /// Whether work that could stay in line may have a task. With no mapping left, even `new` fails.
-  bool has_spare_mappings() const;
+  /// Whether work that could stay in line may have a task. That also takes a mapping to spare,
+  /// since with none left even `new` fails.
+  bool has_spare_stack() const;
   /// Waits until a task has ended, if memory allows no new stack. Throws `BudgetExceeded`.
   void wait_for_stack();
   void spawn(TaskGroup& group, std::function<void()> body);
