@@ -111,7 +111,8 @@ Applied ShardCopy::replace_corrupt(Lane& lane, std::uint64_t generation, const D
   Merging merging{.is_fill = true};
   if (rival != nullptr && !is_superseded && damage.version <= saved_)
     merging.applied = remove_object(lane, damage.container, {sound.write.hash, rival});
-  merge_alone(lane, sound, merging);
+  // Only a write that is not saved needs what it has replaced.
+  if (!is_superseded || rival->version() > saved_) merge_alone(lane, sound, merging);
   merging.writer.reset();
   if (is_superseded)
     merging.applied.growth_bytes += remove_object(lane, damage.container, *found).growth_bytes;
