@@ -68,6 +68,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What if a path loses datagrams? | [bad-paths](bad-paths.md) |
 | What keeps a large value moving on a path that loses packets? | [lossy-paths](lossy-paths.md) |
 | How are retries kept from feeding an overload? | [overload](overload.md) |
+| When may a value from the pool be used? | [one-test-of-freshness](one-test-of-freshness.md) |
 
 ## Saving
 
@@ -127,6 +128,10 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which caveats can the library not remove? | [what-the-library-cannot-know](what-the-library-cannot-know.md) |
 | Which limits stand against an attempt to fix them? | [limits](limits.md) |
 | What does a plain read mean in a group's body? | [reads-in-groups](reads-in-groups.md) |
+| How does a migration keep writes out? | [a-migration-uses-the-gate](a-migration-uses-the-gate.md) |
+| What keeps the objects that a guard shows, or a group has read? | [fields-in-guards-and-groups](fields-in-guards-and-groups.md) |
+| What must a layout say of optionals, codecs and the ABI? | [layouts-of-stored-bytes](layouts-of-stored-bytes.md) |
+| How does a reader open what an owner would have recovered? | [readers-never-write](readers-never-write.md) |
 
 ## Dataframes
 
@@ -144,6 +149,10 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What does CSV do in doubt, and who parses it? | [csv-doubts](csv-doubts.md) |
 | How do DuckDB's and Polars' filters reach the servers? | [python](python.md) |
 | How does a query see whole groups? | [queries-beside-groups](queries-beside-groups.md) |
+| How does every way out of Python save? | [python-exits](python-exits.md) |
+| Which values does Python store, and which does it refuse? | [python-values](python-values.md) |
+| Which of an engine's filters may be pushed? | [python-filters](python-filters.md) |
+| What makes a call from Python one step? | [python-calls](python-calls.md) |
 
 ## Transport and keys
 
@@ -171,6 +180,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How is an old disk known? | [old-disks](old-disks.md) |
 | Who checks objects that nobody reads? | [scrubbing](scrubbing.md) |
 | What is a copy that a disk cannot show? | [unknown-is-never-empty](unknown-is-never-empty.md) |
+| How is a reply paired with its request, and a skipped write refused? | [paired-replies](paired-replies.md) |
+| What does a server do about its drive's errors? | [drive-errors](drive-errors.md) |
 
 ## Failures and the coordinator
 
@@ -198,6 +209,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | When may a copy be dropped? | [one-judge-of-copies](one-judge-of-copies.md) |
 | Which writes may a new owner save again? | [writes-in-view](writes-in-view.md) |
 | What can an operator's word make safe? | [operators-word](operators-word.md) |
+| What may a forced recovery infer? | [one-history](one-history.md) |
+| When may a last copy be emptied? | [last-copies](last-copies.md) |
 
 ## Backups and releases
 
