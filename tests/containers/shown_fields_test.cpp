@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <string_view>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -158,6 +159,27 @@ TEST_F(ShownFieldsTest, SoItIsUnderAWriteGuard) {
   }
   EXPECT_EQ(documents().at(1).text.load(), 1);
   EXPECT_NO_THROW(heap().flush());
+}
+
+TEST_F(ShownFieldsTest, AStoreThatWaitsForThatGivesWayToAReader) {
+  auto map = documents();
+  map.put(1, fresh(2));
+  std::atomic<bool> may_free = false;
+  std::atomic<bool> is_waiting = false;
+  const PauseAction hold("owned.freeing", [&] { wait_until([&] { return may_free.load(); }); });
+  const PauseAction note("frees.awaited", [&] { is_waiting = true; });
+  const Document draft = copy_and_drop_draft();
+  std::jthread reader([&] {
+    wait_until([&] { return is_waiting.load(); });
+    EXPECT_EQ(map.at(1).text.load(), 2);
+  });
+  EXPECT_THAT([&] { map.put(1, draft); },
+              ::testing::ThrowsMessage<Unavailable>(::testing::HasSubstr("readers are waiting")));
+  reader.join();
+  may_free = true;
+  map.put(1, draft);
+  EXPECT_EQ(map.at(1).text.load(), 1);
+  heap().flush();
 }
 
 }  // namespace

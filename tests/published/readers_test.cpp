@@ -184,6 +184,18 @@ TEST_F(Readers, PassTheirPointersToAnOpeningWithOtherOptions) {
   EXPECT_TRUE(second.objects().is_local(seven.id().key()));
 }
 
+TEST_F(Readers, ThatReloadWithOtherOptionsKeepOneClosedOpening) {
+  const Ptr<int> seven = publish_seven();
+  Heap heap = Heap::open_published("seven");
+  const auto first = unwrap(heap.objects()).heap().shared_from_this();
+  for (int reload = 1; reload <= 2; ++reload) {
+    EXPECT_FALSE(first->is_closed());
+    heap = Heap::open_published("seven", {.timeout = Milliseconds(40'000 + reload)});
+    EXPECT_EQ(seven.load(), 7);
+  }
+  EXPECT_TRUE(first->is_closed());
+}
+
 TEST_F(Readers, KeepTheirKeyFileWhenTheFolderChanges) {
   publish_seven();
   const std::filesystem::path folder = std::filesystem::current_path();

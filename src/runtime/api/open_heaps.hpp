@@ -17,7 +17,7 @@ class Space;
 void register_objects(Space& objects);
 /// Returns the openings that must end now. One that has served the pointers of another opening of
 /// its version is kept, and is returned with the last of those. It goes on serving them unless
-/// their options differ.
+/// their options differ, and is then kept only until the pointers pass on again.
 [[nodiscard]] std::vector<std::shared_ptr<OpenHeap>> unregister_objects(Space& objects);
 /// In order of ID.
 std::vector<std::uint64_t> registered_heaps();

@@ -178,14 +178,18 @@ std::vector<std::shared_ptr<runtime::OpenHeap>> runtime::unregister_objects(Spac
     erase_entries(objects);
     ending.push_back(objects.heap().shared_from_this());
   }
-  if (heir == readers.rend()) {
+  const auto end_kept_but = [&](const Space* spared) {
     for (const Space* other : readers) {
-      if (!kept.contains(other)) continue;
+      if (other == spared || !kept.contains(other)) continue;
       erase_entries(*other);
       ending.push_back(kept.extract(other).mapped());
     }
+  };
+  if (heir == readers.rend()) {
+    end_kept_but(nullptr);
   } else if (kept.contains(readers.back()) &&
              !read_alike(readers.back()->heap(), (*heir)->heap())) {
+    end_kept_but(readers.back());
     std::vector<Space*>& openings = registry().heaps[ids_of(objects).latest().heap];
     std::iter_swap(std::ranges::find(openings, *heir), openings.rbegin());
     ++generation;

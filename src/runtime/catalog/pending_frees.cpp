@@ -226,8 +226,9 @@ void Catalog::await_pending_frees_until(FunctionRef<bool()> is_enough) {
   const auto await = [&](FunctionRef<bool()> is_done) {
     while (!is_done() && !must_stop()) {
       pause_point("frees.awaited");
-      heap_.wait_for_task([&, ended = pending_frees_.ended()] {
-        return pending_frees_.ended() != ended || is_done() || must_stop();
+      bool has_moved = false;
+      heap_.wait_for_task_in_write([&, ended = pending_frees_.ended()] {
+        return has_moved = has_moved || pending_frees_.ended() != ended || is_done() || must_stop();
       });
     }
   };

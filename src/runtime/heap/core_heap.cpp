@@ -475,6 +475,17 @@ void CoreHeap::wait_for_task(FunctionRef<bool()> is_done, const GuardWaits* its_
                        : wait_watching(is_done, {&barrier_.guard_waits()});
 }
 
+void CoreHeap::wait_for_task_in_write(FunctionRef<bool()> is_done) {
+  GuardedWait guarded;
+  wait_for_task(
+      [&] { return is_done() || (guarded.must_end() && guarded.has_kept_reader_too_long()); },
+      nullptr);
+  if (is_done()) return;
+  throw Unavailable(
+      "a write is waiting for the pool, and readers are waiting for its object; nothing was "
+      "changed, so check `farheap status` and try again");
+}
+
 void CoreHeap::wait_watching(FunctionRef<bool()> is_done,
                              std::initializer_list<const GuardWaits*> guard_waits) {
   if (is_done()) return;

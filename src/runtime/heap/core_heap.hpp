@@ -120,6 +120,7 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   }
   void wait_for_pool(FunctionRef<bool()> ready) override { wait_for_pool(ready, nullptr); }
   void wait_for_task(FunctionRef<bool()> is_done, const GuardWaits* its_waits = nullptr) override;
+  void wait_for_task_in_write(FunctionRef<bool()> is_done) override;
   [[nodiscard]] std::unique_lock<Mutex> lock_in_line(Mutex& mutex) override;
   Patience patience(Instant now) const override;
   CatalogHooks& hooks() const override { return *catalog_; }

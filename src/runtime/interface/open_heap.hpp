@@ -156,6 +156,9 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   /// `its_waits` is given, for the timeout.
   virtual void wait_for_task(FunctionRef<bool()> is_done,
                              const GuardWaits* its_waits = nullptr) = 0;
+  /// The same for a caller that may be writing an object. It throws `Unavailable` rather than keep
+  /// that one's readers for long.
+  virtual void wait_for_task_in_write(FunctionRef<bool()> is_done) = 0;
   /// The same for a mutex whose holder may be waiting for the pool. Callers in line thus do not add
   /// up their timeouts. `exit` unlocks it.
   [[nodiscard]] virtual std::unique_lock<Mutex> lock_in_line(Mutex& mutex) = 0;
