@@ -178,6 +178,7 @@ struct Heartbeat {
   bool is_forwarded = false;
   /// It is stopping, and confirms no write and no fill. Its copies can be pulled from its memory.
   bool disk_failed = false;
+  bool disk_is_only_full = false;  // So it still has all that was confirmed.
   /// It has lately had no descriptor to spare, so a dial of it that fails proves nothing.
   bool lacks_descriptors = false;
   /// See restart.hpp for these two.
@@ -190,7 +191,7 @@ struct Heartbeat {
                   field<11>(run), field<12>(is_restarting), field<13>(drop_count),
                   field<14>(is_short_of_tombstone_room), field<15>(is_forwarded),
                   field<20>(disk_failed), field<21>(sync_count), field<22>(heaps_from_old_disk),
-                  field<26>(lacks_descriptors), field<30>(flash))
+                  field<26>(lacks_descriptors), field<29>(disk_is_only_full), field<30>(flash))
 };
 
 struct HeapLoad {

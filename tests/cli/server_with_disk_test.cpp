@@ -76,6 +76,45 @@ TEST_F(ServerWithDisk, StopsThoughItsDiskIsFull) {
   expect_to_stop_despite("full", "is full: this server");
 }
 
+class TwoServersWithDisks : public ShellTest {
+ protected:
+  cluster::ClusterOptions pool_options() const override {
+    return {.servers = 2, .server = {.disk = true}};
+  }
+};
+
+TEST_F(TwoServersWithDisks, StopInTurnThoughBothDisksAreFull) {
+  const auto faults = [&](std::size_t index) { return pool().data_dir(index) / "faults"; };
+  const auto has_stopped = [&](std::size_t index) {
+    return pool().exit_status(NodeKind::kServer, index) == 0;
+  };
+  for (const std::size_t index : {0, 1}) {
+    std::filesystem::create_directory(faults(index));
+    pool().restart(NodeKind::kServer, index);
+    ASSERT_TRUE(eventually([&] { return !std::filesystem::is_empty(faults(index)); }));
+  }
+  pool().wait_until([](const auto& now) { return now.servers_up == 2; });
+  fill(100);
+  pool().wait_until_healthy();
+  for (const std::size_t index : {0, 1}) std::ofstream(faults(index) / "full").close();
+  pool().restart(NodeKind::kCoordinator, 0);  // A new leader's roll must be synced.
+  for (const std::size_t index : {0, 1}) {
+    ASSERT_TRUE(eventually([&] {
+      return contents_of(pool().log_file(NodeKind::kServer, index)).find("is full") !=
+             std::string::npos;
+    }));
+  }
+  for (const std::size_t index : {0, 1}) pool().ask_to_stop(NodeKind::kServer, index);
+  ASSERT_TRUE(eventually([&] { return has_stopped(0) || has_stopped(1); }));
+  for (const std::size_t index : {0, 1}) std::filesystem::remove(faults(index) / "full");
+  const std::size_t first = has_stopped(0) ? 0 : 1;
+  EXPECT_FALSE(has_stopped(1 - first));
+  pool().restart(NodeKind::kServer, first);
+  ASSERT_TRUE(eventually([&] { return has_stopped(1 - first); }));
+  pool().restart(NodeKind::kServer, 1 - first);
+  expect_filled(100);
+}
+
 TEST_F(ServerWithDisk, ReportsTheMemoryBoundThatItLogs) {
   const auto endpoint = transport::Endpoint::parse(pool().metrics_address(NodeKind::kServer, 0));
   const FileDescriptor scrape(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));

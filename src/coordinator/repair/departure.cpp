@@ -45,7 +45,8 @@ bool will_stay(const Pool& pool, const Server& server, const Server& leaver) {
 }
 
 /// The other members that are at hand, will stay, and hold all that the leaver does. If its disk
-/// has failed they must have one that works, or one crash would lose the shard.
+/// has failed, and is not just full, they must have one that works, or one crash would lose the
+/// shard.
 std::vector<const Server*> heirs_of(Pool& pool, const Server& leaver, const Heap& heap,
                                     ShardIndex index) {
   const protocol::Shard& shard = heap.record.shards[index];
@@ -58,7 +59,8 @@ std::vector<const Server*> heirs_of(Pool& pool, const Server& leaver, const Heap
         (shard.lost && held_since(shard, member) <= earliest_held(shard, leaver.id()));
     if (&other != &leaver && holds_all && cover.is_at_hand(member.server) &&
         will_stay(pool, other, leaver) &&
-        (!leaver.latest.disk_failed || other.has_working_disk())) {
+        (!leaver.latest.disk_failed || leaver.latest.disk_is_only_full ||
+         other.has_working_disk())) {
       heirs.push_back(&other);
     }
   }

@@ -256,6 +256,7 @@ void Log::on_written(std::error_code error) {
     must_retry_ = true;
     return on_progress_();
   }
+  has_failed_for_room_ = is_full;
   if (error) return fail(error);
   if (health_.exchange(Health::kSound) == Health::kFull) spdlog::info("the disk has room again");
   written_bytes_ += writing_.bytes();

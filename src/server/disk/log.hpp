@@ -155,6 +155,7 @@ class Log {
   void retry_after_rest(std::function<void()> retry);
   /// From now on, a full disk counts as one that has failed.
   void stop_awaiting_room() { awaits_room_ = false; }
+  bool has_failed_for_room() const { return has_failed_for_room_; }
   /// Whether the log is so long, for want of checkpoints, that it would fill the disk.
   bool is_outrunning() const { return is_outrunning_.load(std::memory_order_relaxed); }
   /// For what checkpoints have handed to the disk, and what it has finished with.
@@ -249,6 +250,7 @@ class Log {
   std::atomic<bool> wants_checkpoint_{false};
   std::atomic<bool> is_outrunning_{false};
   std::atomic<bool> awaits_room_{true};
+  std::atomic<bool> has_failed_for_room_{false};
   std::atomic<bool> awaits_flash_{false};
   std::atomic<std::int64_t> queued_bytes_{0};
   std::atomic<std::int64_t> allowed_bytes_{0};

@@ -172,6 +172,7 @@ protocol::Heartbeat Reporter::totals() const {
                            .busy_percent = busy_percent_};
   beat.flash = holdings_.flash_report();
   beat.disk_failed = holdings_.has_given_up_disk();
+  beat.disk_is_only_full = beat.disk_failed && holdings_.archive()->log().has_failed_for_room();
   if (!beat.disk_failed) holdings_.fills().report(beat);
   return beat;
 }
