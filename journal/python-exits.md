@@ -23,7 +23,7 @@ Only the last was built. The others were ruled out by reading.
 | Call C's `exit` in a worker | It would run the handlers that the parent's libraries left. |
 | **The library's own last flush, from `Py_AtExit` and from a wrapper of `os._exit`** | It replaces a function of `os`. |
 
-`settle_before_exit` is the body of C's exit handler, so there is one rule for the flush, the message and the status. A later `exit` does not repeat it, unless something has written since. The wrapper acts only when `multiprocessing` is its caller, so a watchdog's `os._exit` still ends at once. A worker then closes its heaps, as in 0.7, and keeps the GIL throughout, so no other thread sees a write return after the flush.
+`settle_before_exit` is the body of C's exit handler, so there is one rule for the flush, the message and the status. A later `exit` does not repeat it, unless something has written since. The wrapper acts only when its nearest caller in `multiprocessing` is the function that ends a worker, so a watchdog's `os._exit` still ends at once. A worker then closes its heaps, as in 0.7, and keeps the GIL throughout, so no other thread sees a write return after the flush.
 
 `atexit` also flushes, quietly. That is slack: another library's daemon thread can abort the interpreter before its last step. It costs one more timeout in an outage.
 

@@ -2,7 +2,7 @@
 
 import sys
 import threading
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Any
 
@@ -14,10 +14,10 @@ from ._errors import Error, InvalidArgument, UsageError
 
 
 class _Loading(threading.local):
-    """The frames whose appends are waiting for this thread's next batch."""
+    """The appends that wait for this thread's next batch, by frame, and some that have ended."""
 
     def __init__(self) -> None:
-        self.frames: set[int] = set()
+        self.loads: dict[int, _core.Load] = {}
 
 
 _loading = _Loading()
@@ -25,7 +25,7 @@ _loading = _Loading()
 
 def check_not_loading(frame: _core.Frame) -> None:
     """The change would wait for the append, and the append for it."""
-    if _loading.frames and frame.identity() in _loading.frames:
+    if _loading.loads and (load := _loading.loads.get(frame.identity())) and load.is_open():
         raise UsageError("a frame cannot be changed by the iterator of its own append; do that "
                          "after the append")
 
@@ -53,7 +53,7 @@ def append(frame: _core.Frame, rows: Any, drop_time_zones: bool, nan_as_null: bo
 
 def _table_of(columns: Mapping[Any, Any], nan_as_null: bool) -> pa.Table:
     for name, column in columns.items():
-        if isinstance(column, (Mapping, Set)):
+        if isinstance(column, (Mapping, set, frozenset)):
             raise TypeError(f'the column "{name}" is a {type(column).__name__}, and not a '
                             "sequence of values; append a table of pandas as it is")
     return pa.table({name: as_column(column, f'the column "{name}"', nan_as_null)
@@ -91,14 +91,16 @@ def _append_batches(frame: _core.Frame, schema: pa.Schema, batches: Iterable[pa.
                     drop_time_zones: bool, nan_as_null: bool) -> None:
     """The iterator may need its thread, as for SQLite's cursors and `decimal`'s context."""
     _check_index(schema)
-    load = frame.load(schema.__arrow_c_schema__(), drop_time_zones, nan_as_null)
+    load = None
     try:
-        _loading.frames.add(frame.identity())
+        load = frame.load(schema.__arrow_c_schema__(), drop_time_zones, nan_as_null)
+        _loading.loads[frame.identity()] = load
         for batch in _checked(schema, batches):
             load.add(batch.__arrow_c_array__()[1])
         load.commit()
     except BaseException:
-        load.stop()
+        if load is not None:
+            load.stop()
         raise
     finally:
-        _loading.frames.discard(frame.identity())
+        _loading.loads.pop(frame.identity(), None)

@@ -8,17 +8,26 @@ multiprocessing has no such step, and ends in `os._exit`, so there it comes just
 import atexit
 import os
 import sys
+from types import FrameType
 from typing import NoReturn
 
 from . import _core
 
 _os_exit = os._exit
+_WORKER_ENDS = {("multiprocessing.popen_fork", "_launch"), ("multiprocessing.forkserver", "main")}
+
+
+def _is_ending_worker(frame: FrameType | None) -> bool:
+    """The nearest caller in multiprocessing decides, since others may wrap `os._exit` too."""
+    while frame is not None and frame.f_globals.get("__package__") != "multiprocessing":
+        frame = frame.f_back
+    return frame is not None and (frame.f_globals["__name__"], frame.f_code.co_name) in _WORKER_ENDS
 
 
 def _exit(status: int) -> NoReturn:
     """`os._exit`. A program that calls it itself still ends at once."""
-    if sys._getframe(1).f_globals.get("__package__") == "multiprocessing":
-        _core.exit_worker(status)
+    if _is_ending_worker(sys._getframe()):
+        _core.exit_worker(status, _os_exit)
     _os_exit(status)
 
 

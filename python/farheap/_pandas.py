@@ -28,7 +28,10 @@ def from_pandas(rows: pd.DataFrame, frame_columns: list[str]) -> pa.Table:
 def _is_dispensable(index: Any, columns: dict[str, Any], frame_columns: list[str]) -> bool:
     """Whether it repeats a column, or only numbers the rows, as it does after a filter."""
     if index.name is not None:
-        return bool(index.equals(pd.Index(columns[str(index.name)])))
+        column = pd.Index(columns[str(index.name)])
+        # pandas compares integers with floats as floats.
+        return bool(index.equals(column)) and (
+            index.dtype == column.dtype or index.dropna().tolist() == column.dropna().tolist())
     is_whole = bool(pd.api.types.is_integer_dtype(index.dtype))
     return isinstance(index, pd.RangeIndex) or (is_whole and bool(frame_columns))
 

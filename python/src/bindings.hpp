@@ -33,6 +33,9 @@ inline Milliseconds milliseconds_of(Seconds time) {
 
 /// Needs the GIL.
 OpenHeap listed_for_exit(OpenHeap open);
+/// A flush or a close, as a long call. Those tell of a loss only once. So if a signal ends the
+/// wait, the heap's next one raises that loss, or the exit reports it.
+void save(const OpenHeap& open, void (Heap::*call)());
 
 void bind_exits(py::module_& module);
 void bind_expressions(py::module_& module);

@@ -188,7 +188,8 @@ void bind_frames(py::module_& module) {
   py::class_<Load>(module, "Load")
       .def("add", &Load::add)
       .def("commit", &Load::commit)
-      .def("stop", &Load::stop);
+      .def("stop", &Load::stop)
+      .def("is_open", &Load::is_open);
   py::class_<frame::FixedRows>(module, "FixedRows")
       .def(py::init())
       .def("of", [](frame::FixedRows& fixed, const Rows& rows) {

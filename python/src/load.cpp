@@ -12,6 +12,7 @@
 
 #include "capsules.hpp"
 #include "farheap/errors.hpp"
+#include "runtime/api/process_heaps.hpp"
 #include "waiting.hpp"
 
 namespace farheap::python {
@@ -100,11 +101,15 @@ void Load::hand_over(frame::ArrowOwner<ArrowArray> batch) {
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   }
   const std::scoped_lock lock(line.mutex);
+  has_outcome_ = line.has_ended;
   if (line.error) std::rethrow_exception(line.error);
 }
 
+bool Load::is_open() const { return !has_outcome_ && !line_->stop.stop_requested(); }
+
 void Load::stop() {
   if (line_->is_forked()) return;
+  if (!has_outcome_) runtime::note_dropped_errors();
   line_->stop.request_stop();
   line_->happens_within(kTimeToStop, [&] { return line_->has_ended; });
 }

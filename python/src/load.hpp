@@ -25,6 +25,8 @@ class Load {
   void commit();
   /// It then changes nothing, unless it has already. This waits only a moment for its end.
   void stop();
+  /// Until it has committed, raised the append's error or been stopped.
+  bool is_open() const;
 
  private:
   struct Line;
@@ -32,6 +34,7 @@ class Load {
   void hand_over(frame::ArrowOwner<ArrowArray> batch);
 
   std::shared_ptr<Line> line_;
+  bool has_outcome_ = false;
 };
 
 }  // namespace farheap::python

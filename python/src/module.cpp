@@ -116,11 +116,8 @@ std::uint64_t version_of(const OpenHeap& open) {
   return short_call([&] { return open.heap->version(); });
 }
 
-/// A method of `Heap` as a long call.
-auto waiting(auto method) {
-  return [method](const OpenHeap& open) {
-    return long_call([=](const auto& /*stop*/) { return (*open.heap.*method)(); });
-  };
+std::vector<std::string> root_names_of(const OpenHeap& open) {
+  return long_call([open](const auto& /*stop*/) { return open.heap->root_names(); });
 }
 
 py::dict stats_of(const OpenHeap& open) {
@@ -175,13 +172,13 @@ PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(&translate);
   py::class_<OpenHeap>(module, "Heap")
       .def(py::init(&open_heap))
-      .def("flush", waiting(&Heap::flush))
-      .def("close", waiting(&Heap::close))
+      .def("flush", [](const OpenHeap& open) { save(open, &Heap::flush); })
+      .def("close", [](const OpenHeap& open) { save(open, &Heap::close); })
       .def("destroy", &destroy)
       .def("publish", &publish)
       .def("open_newer", &open_newer)
       .def("version", &version_of)
-      .def("root_names", waiting(&Heap::root_names))
+      .def("root_names", &root_names_of)
       .def("remove_root", &remove_root)
       .def("stats", &stats_of)
       .def("miss_ratio_at", &miss_ratio_at);

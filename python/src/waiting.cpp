@@ -6,6 +6,8 @@
 #include <future>
 #include <thread>
 
+#include "runtime/api/process_heaps.hpp"
+
 namespace farheap::python {
 namespace {
 
@@ -84,6 +86,7 @@ void run_interruptibly(std::function<void()> call, std::stop_source stop) {
   while (!worker.ends_within(kBetweenSignalChecks)) {
     if (PyErr_CheckSignals() == 0) continue;
     const pybind11::error_already_set interruption;
+    runtime::note_dropped_errors();
     stop.request_stop();
     worker.ends_within(kTimeToStop);
     throw pybind11::error_already_set(interruption);

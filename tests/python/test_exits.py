@@ -126,6 +126,10 @@ class MainProcessTest(HeapCase):
             self.assertEqual((result.stdout, result.returncode), ("False\n", status))
             self.assertEqual(result.stderr.count("may be lost"), 1, result.stderr)
 
+    def test_an_exit_handler_may_be_os_exit(self) -> None:
+        result = self.run_script("import atexit, os; atexit.register(os._exit, 5)")
+        self.assertEqual((result.returncode, result.stderr), (5, ""))
+
     def test_a_frame_can_be_read_after_a_subinterpreter(self) -> None:
         self.check_script("""
             import importlib, sys, pyarrow as pa
@@ -153,6 +157,28 @@ class WorkerTest(HeapCase):
             if __name__ == "__main__":
                 inherited = farheap.open(name + "-parent")
         """)
+
+    def test_workers_save_and_run_other_wrappers_of_os_exit(self) -> None:
+        result = self.run_script(joined("""
+            wrap("later")
+            def work():
+                global left_open
+                left_open = farheap.open(name)
+                left_open.map("methods", str, bool)["fork"] = True
+            import multiprocessing
+            worker = multiprocessing.get_context("fork").Process(target=work)
+            worker.start()
+            worker.join()
+            print(worker.exitcode)
+        """), first=joined("""
+            import os
+            def wrap(word):
+                wrapped = os._exit
+                os._exit = lambda status: (print(word, flush=True), wrapped(status))
+            wrap("earlier")
+        """))
+        self.assertEqual(result.stdout.split(), ["later", "earlier", "0"], result.stderr)
+        self.assertEqual(self.heap.map("methods", str, bool), {"fork": True})
 
     def test_workers_that_fail_keep_their_status(self) -> None:
         self.check_workers("""

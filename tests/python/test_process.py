@@ -1,6 +1,8 @@
 """Heaps, the GIL and Ctrl-C."""
 
 import http.client
+import os
+import pathlib
 import pickle
 import socket
 import sys
@@ -93,6 +95,30 @@ class InterruptTest(HeapCase):
                 frame.append({"n": [1]})
                 print(frame.count())
         """, "1\n")
+
+    def test_ctrl_c_at_any_point_of_an_append_leaves_the_frame_usable(self) -> None:
+        self.check_script("""
+            import itertools, sys, pyarrow as pa
+            frame, batch = farheap.open(name).frame("rows"), pa.record_batch({"n": [1]})
+            def trace(call, event, _):
+                global steps
+                if call.f_code.co_name == "_append_batches":
+                    call.f_trace_opcodes = True
+                    steps -= 1
+                    if steps == 0:
+                        raise KeyboardInterrupt
+                    return trace
+            sys._getframe().f_trace_opcodes = True  # 3.12 needs it before settrace.
+            for point in itertools.count(1):
+                steps = point
+                sys.settrace(trace)
+                try:
+                    frame.append([batch])
+                    break
+                except KeyboardInterrupt:
+                    frame.append(batch)
+            print(point > 30)
+        """, "True\n")
 
     def test_ctrl_c_stops_a_join_of_a_million_million_rows(self) -> None:
         self.check_script("""
@@ -211,3 +237,45 @@ class OutageTest(HeapCase):
                 frame.drop_rows_before(0)  # It waits for its turn.
                 print(frame.count() == at_once)
             """, "True\n")
+
+    def check_exit_tells_of_loss(self, call: str, timeout: int, then: str) -> None:
+        result = self.run_script(f"""
+            import os, signal, subprocess, sys, time
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            os.environ["FARHEAP_NAME"] = "cut-off"
+            heap = farheap.open(name, timeout={timeout})
+            numbers = heap.map("numbers", int, int)
+            numbers[0] = 0
+            heap.flush()
+            with open("new-faults", "w") as rules:
+                rules.write("between=cut-off and=* block")
+            os.rename("new-faults", os.environ["FARHEAP_FAULTS"])
+            try:
+                while True:  # Until the rules have been read, and a flush waits.
+                    numbers[0] += 1
+                    signal.setitimer(signal.ITIMER_REAL, 0.5)
+                    heap.flush()
+            except KeyboardInterrupt:
+                numbers[0] = -1
+            def take_over():
+                subprocess.check_call([sys.executable, "-c", "import farheap; "
+                    f"farheap.open({{name!r}}, take_over=True, wait_for_owner=0).close()"],
+                    env=dict(os.environ, FARHEAP_NAME="other"))
+                os.remove(os.environ["FARHEAP_FAULTS"])
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 0.2)
+                heap.{call}()
+            except KeyboardInterrupt:
+                {then}
+        """)
+        pathlib.Path(os.environ["FARHEAP_FAULTS"]).unlink(missing_ok=True)
+        self.assertEqual(result.returncode, 74, result.stderr)
+        self.assertRegex(result.stderr, "farheap: writes")
+
+    def test_an_interrupted_close_does_not_hide_an_outage_from_the_exit(self) -> None:
+        self.check_exit_tells_of_loss("close", 10, "pass")
+
+    def test_an_interrupted_save_does_not_hide_a_takeover_from_the_exit(self) -> None:
+        for call in ("flush", "close"):
+            with self.subTest(call):
+                self.check_exit_tells_of_loss(call, 200, "take_over()")

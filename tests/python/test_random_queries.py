@@ -3,6 +3,7 @@
 import operator
 import os
 import random
+import unittest
 from collections.abc import Callable
 from decimal import Decimal
 from math import inf, nan
@@ -104,6 +105,14 @@ class DuckDbTest(QueryCase):
         self.database.register("two", self.frame.with_column("other", 1.5))
         with self.assertRaisesRegex(duckdb.Error, "is not null"):
             self.database.sql("select other from two where real <= 'nan'").fetchall()
+
+    @unittest.expectedFailure
+    def test_known_bug_a_bound_of_nan_from_a_subquery_is_answered(self) -> None:
+        self.database.register("two", self.frame.with_column("other", 1.5))
+        self.database.execute("create table bounds as select 'nan'::double as k union select 1")
+        query = "select count(*), count(real) from two where other <= (select max(k) from bounds)"
+        self.assertEqual(self.database.sql(query).fetchall(),
+                         self.database.sql("select count(*), count(real) from near").fetchall())
 
 
 class PolarsTest(QueryCase):

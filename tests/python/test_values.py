@@ -87,6 +87,11 @@ class ColumnTest(ValueCase):
             (pd.Series(["a", nan], dtype=object), ["a", None]),
             ([datetime.timedelta(1, 2, 3)], [datetime.timedelta(1, 2, 3)]),
             ([1, Decimal("1.5")], [1, Decimal("1.5")]), ([inf, -inf], [inf, -inf]),
+            ({"b": 1, "a": 2}.keys(), ["b", "a"]), ([NOON, nan], [NOON, None]),
+            (pl.Series([1, None], dtype=pl.Int128), [1, None]),
+            (pd.Series(np.array([b"a\0b"])), [b"a\0b"]),
+            (np.array(["2024-01-01", "NaT"], "M8[D]"), [MIDNIGHT, None]),
+            ([pd.Timestamp(NOON), MIDNIGHT], [NOON, MIDNIGHT]),
             ((buffer for buffer[0] in range(2)), [b"\0", b"\1"])]
         for given, values in cases:
             self.assertEqual(self.stored({"x": given})["x"].to_pylist(), values)
@@ -96,10 +101,25 @@ class ColumnTest(ValueCase):
         for given in ({0: 250}, {1, 2}, np.array([NOON], "datetime64[10s]"),
                       list(np.array([NOON], "datetime64[10s]")), [NOON, 5], [1.5, True],
                       ["a", b"b"], [0.5, 2**53 + 1], [2**64], [Decimal("0.1"), 0.1], "ab",
-                      [datetime.timedelta(1), 5], ["a", nan], [Decimal("NaN")]):
+                      [datetime.timedelta(1), 5], ["a", nan], [Decimal("NaN")], np.array("abc"),
+                      np.array([2**33], "M8[D]"), [np.datetime64(2**33, "D")],
+                      [pd.Timedelta(np.timedelta64(10**15, "s"))],
+                      pl.Series([2**64], dtype=pl.Int128)):
             with self.subTest(given), self.assertRaisesRegex((TypeError, farheap.InvalidArgument),
                                                              '"odd one"'):
                 self.stored({"odd one": given})
+
+    def test_times_of_pandas_reach_further_than_pythons(self) -> None:
+        for given in (pd.Timestamp(np.datetime64(-10**11, "s")),
+                      pd.Timedelta(np.timedelta64(-10**11, "s"))):
+            self.assertEqual(self.stored({"x": [given]})["x"][0].value, -10**17)
+
+    def test_text_with_no_value_keeps_its_type(self) -> None:
+        unlabelled = pd.Series(pd.Categorical([None], pd.Index(["a"], dtype=object)))
+        for given, kind in ((np.array([], "U3"), pa.large_string()),
+                            (np.array([], "S3"), pa.large_binary()),
+                            (unlabelled, pa.large_string())):
+            self.assertEqual(self.stored({"x": given})["x"].type, kind)
 
     def test_nan_becomes_null_only_on_request(self) -> None:
         given = pa.table({"x": [1.5, nan, None]})
@@ -155,6 +175,10 @@ class PandasTest(ValueCase):
             self.assertEqual(self.stored(rows.assign(id=ids)).column_names, ["n", "id"])
             self.assertEqual(self.stored(rows.set_index("n", append=True)).column_names,
                              ["id", "n"])
+
+    def test_an_index_that_its_column_has_rounded_is_kept(self) -> None:
+        rows = pd.DataFrame({"x": [2.0**53]}, pd.Index([2**53 + 1], name="x"))
+        self.assertEqual(self.stored(rows)["__index_level_0__"].to_pylist(), [2**53 + 1])
 
     def test_an_index_that_is_only_in_metadata_is_refused(self) -> None:
         rows = pd.DataFrame({"n": [1, 2, 3]}, pd.RangeIndex(7001, 7004, name="id"))

@@ -34,6 +34,7 @@ constinit std::mutex open_heaps_mutex;
 constinit OpenHeaps* open_heaps = nullptr;
 constinit std::atomic<bool> lost_writes_unheard{false};
 constinit std::atomic<bool> has_settled_early{false};
+constinit std::atomic<bool> has_dropped_errors{false};
 
 const Arena& arena_of(const CoreHeap& heap) { return heap.engine().store().arena; }
 
@@ -77,6 +78,7 @@ void disown_parents_heaps() {
   open_heaps->clear();
   lost_writes_unheard = false;
   has_settled_early = false;
+  has_dropped_errors = false;
   Scheduler::disown_tasks_in_child();
 }
 
@@ -213,10 +215,12 @@ bool settle_before_exit() {
   return !lost_writes_unheard;
 }
 
+void note_dropped_errors() { has_dropped_errors = true; }
+
 bool flush_or_report(CoreHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   constexpr const char* kWentToLostShard = "some went to a shard that has lost every copy";
-  const bool heard = heap.has_told_of_loss();
+  const bool heard = !has_dropped_errors && heap.has_told_of_loss();
   std::shared_ptr<void> revoked_calls;
   try {
     if (AbandonedPins::is_exiting()) revoked_calls = revoke_stuck_calls(heap);

@@ -21,6 +21,10 @@ OpenHeaps copy_of_open_heaps();
 /// False if writes were lost, which it has said.
 bool settle_before_exit();
 
+/// For an interpreter that has stopped waiting for a call, and so drops its error. From now on, an
+/// error that was thrown does not excuse a last flush from reporting a loss.
+void note_dropped_errors();
+
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.
 bool flush_or_report(CoreHeap& heap) noexcept;
