@@ -19,7 +19,6 @@ WRITES = """
 WORKERS = """
     if __name__ == "__main__":
         import multiprocessing, os
-        multiprocessing.set_forkserver_preload([])
         for method in multiprocessing.get_all_start_methods():
             os.environ["METHOD"] = method
             worker = multiprocessing.get_context(method).Process(target=work, args=[method])
@@ -101,7 +100,8 @@ class MainProcessTest(HeapCase):
                     time.sleep(0.001)
                     yield item
             def spin(call):
-                for _ in endless(None):
+                started.release()
+                while True:
                     call()
             calls = [lambda: spin(lambda: numbers.get(3)),
                      lambda: spin(frame.filter(farheap.col("n") > 5).count),
@@ -191,6 +191,8 @@ class WorkerTest(HeapCase):
 
     def test_workers_save_a_heap_that_was_opened_at_import(self) -> None:
         self.check_workers("""
+            import multiprocessing
+            multiprocessing.set_forkserver_preload([])
             early = farheap.open(name) if __name__ != "__main__" else None
             def work(method):
                 (early or farheap.open(name)).map("methods", str, bool)[method] = True
