@@ -27,4 +27,4 @@ The first version gave up one timeout after it began, as a close does. A simulat
 
 No write through an open gate has a new test. The end of a `WholeCall` reads one more word.
 
-A migration now waits for calls on other roots too, and throws `Unavailable` if one outlasts the heap's timeout. Each of its tries holds new writes back for up to 50 ms.
+A migration now waits for calls on other roots too, and throws `Unavailable` if one outlasts the heap's timeout. Its first try holds new writes back for up to 50 ms, and [later ones can for longer](bugs/steady-updates-elsewhere-starve-a-migration.md).

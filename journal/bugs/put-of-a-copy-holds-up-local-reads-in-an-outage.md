@@ -8,6 +8,6 @@
 
 **Fix.** It is a guarded wait, as one for credit is. Once a reader has waited 450 ms, the write throws `Unavailable` with nothing changed, and can be repeated. Waiting before the pin is taken was rejected: only the old value shows whether the copy needs to wait at all.
 
-**Test.** `ShownFieldsTest.AStoreThatWaitsForThatGivesWayToAReader`.
+**Test.** `ShownFieldsTest.AStoreThatWaitsForThatGivesWayToAReader`. The same wait ran into the timeout if the caller had a read guard on a temporary that had ended. Such a caller now waits for no temporary: `AStoreDoesNotWaitForATemporaryThatItsOwnGuardKeeps`.
 
 **Cost.** That reader still waits 450 ms, as one beside a growing write can.

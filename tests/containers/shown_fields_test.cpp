@@ -161,6 +161,16 @@ TEST_F(ShownFieldsTest, SoItIsUnderAWriteGuard) {
   EXPECT_NO_THROW(heap().flush());
 }
 
+TEST_F(ShownFieldsTest, AStoreDoesNotWaitForATemporaryThatItsOwnGuardKeeps) {
+  ReadGuard<Document> shown;
+  {
+    auto drafts = heap().temporary<HashMap<int, Document>>();
+    drafts.put(1, fresh(1));
+    shown = drafts.find(1);
+  }
+  EXPECT_THROW(documents().put(1, *shown), UsageError);
+}
+
 TEST_F(ShownFieldsTest, AStoreThatWaitsForThatGivesWayToAReader) {
   auto map = documents();
   map.put(1, fresh(2));

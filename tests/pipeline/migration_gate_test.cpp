@@ -2,10 +2,12 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <chrono>
 #include <exception>
 #include <thread>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
 #include "pipeline/room_hog.hpp"
@@ -63,6 +65,42 @@ TEST_F(MigrationGateTest, WaitsForARearrangement) {
   const auto fresh = heap().root<Vector<int>>("root");
   EXPECT_EQ(fresh[0], 2);
   EXPECT_EQ(fresh[1], 1);
+}
+
+// Each update lasts until the next is inside, or else for longer than a drain's first try.
+TEST_F(MigrationGateTest, GetsItsTurnAmongSlowUpdatesThatOverlap) {
+  constexpr int kMostUpdates = 12;
+  heap().root<Numbers>("root").put(1, 1);
+  auto other = heap().root<Numbers>("other");
+  std::atomic<int> begun{0};
+  std::atomic<bool> is_converted{false};
+  std::atomic<bool> is_over{false};
+  const auto is_draining = [&, &shut = gate()] {
+    return shut.stage(HeapGate::Keeper::kMigration) == HeapGate::Stage::kDraining;
+  };
+  const auto update_slowly = [&](int number) {
+    other.update(number, [&](int&) {
+      begun = number;
+      while (!is_draining() && !is_converted && begun == number) std::this_thread::yield();
+      const Instant end = Clock::now() + std::chrono::milliseconds(300);
+      while (begun == number && Clock::now() < end) std::this_thread::yield();
+    });
+    is_converted.wait(false);  // Or a later thread could pass for this one.
+  };
+  const std::jthread starter([&] {
+    std::vector<std::jthread> updaters;
+    for (int number = 1; number <= kMostUpdates && !is_converted; ++number) {
+      updaters.emplace_back(update_slowly, number);
+      while (begun != number || !(is_draining() || is_converted)) std::this_thread::yield();
+    }
+    is_over = !is_converted;
+  });
+  wait_until([&] { return begun != 0; });
+  migrate_root<Numbers, Numbers>(heap(), "root", 1, [&](Numbers&, Numbers&) {
+    EXPECT_FALSE(is_over);
+    is_converted = true;
+    is_converted.notify_all();
+  });
 }
 
 TEST_F(MigrationGateTest, WaitsForAClearOfOwners) {

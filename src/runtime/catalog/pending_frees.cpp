@@ -233,7 +233,9 @@ void Catalog::await_pending_frees_until(FunctionRef<bool()> is_enough) {
     }
   };
   const std::uint64_t temporaries = pending_frees_.temporaries_added();
-  await([&] { return pending_frees_.has_removed_temporaries(temporaries); });
+  // A read guard may be on one of them.
+  if (Caller::current().read_pins() == 0)
+    await([&] { return pending_frees_.has_removed_temporaries(temporaries); });
   const std::uint64_t added = pending_frees_.added();
   await([&] { return pending_frees_.ended() >= added; });
 }

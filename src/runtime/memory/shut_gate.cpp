@@ -64,7 +64,8 @@ void ShutGate::open_unless_sealed() {
 }
 
 bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall) {
-  constexpr Duration kStall = std::chrono::milliseconds(50);
+  constexpr Duration kLongestStall = std::chrono::seconds(10);
+  Duration stall = std::chrono::milliseconds(50);
   const auto wait_for = [&](Duration longest, FunctionRef<bool()> ready) {
     return wait_no_later_than(Clock::now() + longest, [&] { return ready() || gives_up(); });
   };
@@ -72,7 +73,8 @@ bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall)
   // One that has left may hold what another needs, so the wait for them has an end too.
   for (Duration time_to_leave = std::chrono::seconds(1);;) {
     const HeapGate::Mark before = gate_.mark();
-    wait_for(kStall, [this] { return try_hold(); });
+    const Instant began = Clock::now();
+    wait_for(stall, [this] { return try_hold(); });
     if (is_held()) return true;
     if (gives_up()) return false;
     if (gate_.mark() != before && keeper_ != HeapGate::Keeper::kMigration) continue;
@@ -84,7 +86,12 @@ bool ShutGate::drain(FunctionRef<bool()> gives_up, FunctionRef<void()> on_stall)
       time_to_leave *= 2;
       held_back.clear();
     }
-    if (!slow.empty() && drain_.slow_callers().empty()) last_progress_ = Clock::now();
+    if (!slow.empty() && drain_.slow_callers().empty()) {
+      // They were only slow, and those that were let in may be as slow.
+      last_progress_ = Clock::now();
+      if (keeper_ == HeapGate::Keeper::kMigration)
+        stall = std::min<Duration>(2 * (last_progress_ - began), kLongestStall);
+    }
     gate_.set_stage(keeper_, HeapGate::Stage::kDraining);
     drain_.start_over();
   }
