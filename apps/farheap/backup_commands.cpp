@@ -13,8 +13,11 @@ namespace {
 
 using runtime::HeapImage;
 
-/// An import gets its name only once it is on two servers.
-constexpr Duration kLongestRepair = std::chrono::hours(1);
+void report_repair() {
+  fmt::print(stderr,
+             "\nThe copy is done, but a server has failed. Waiting for the repair; see `farheap "
+             "status`.\n");
+}
 
 /// What `heap.show` has said of the heap to be copied.
 struct Original {
@@ -58,8 +61,9 @@ int clone_heap(const Access& access, const HeapName& name, const std::string& cl
   const TenantAccess tenant(access, original.tenant);
   runtime::outlast_lost_snapshots([&] {
     CopyProgress progress(original.footprint_bytes, most_bytes_per_s);
-    runtime::clone_once(original.heap, tenant.options(),
-                        [&](auto, HeapImage::Objects objects) { progress.add(objects); });
+    runtime::clone_once(
+        original.heap, tenant.options(),
+        [&](auto, HeapImage::Objects objects) { progress.add(objects); }, report_repair);
     progress.erase();
     print_totals(access, stdout, "Made", clone_name, progress);
   });
@@ -109,10 +113,13 @@ int import_heap(const Access& access, const HeapName& wanted, const std::string&
     heap.add(page->container, page->objects);
     progress.add(page->objects);
   }
-  heap.finish(reader.header().pointer_id, [&](protocol::Ownership owner) {
-    naming.update(heap_by_id(fmt::format("{:016x}", owner.heap)));
-    call(access, "heap.finish_import", naming, kLongestRepair);
-  });
+  heap.finish(
+      reader.header().pointer_id,
+      [&](protocol::Ownership owner) {
+        naming.update(heap_by_id(fmt::format("{:016x}", owner.heap)));
+        call(access, "heap.finish_import", naming);
+      },
+      report_repair);
   progress.erase();
   print_totals(access, stdout, "Imported", name, progress);
   return kExitOk;

@@ -10,4 +10,4 @@
 
 **Test.** `NewHeap.GetsItsNameOnlyOnceItIsOnTwoServers`.
 
-**Cost.** An import waits for the repair, for up to an hour. A clone waits for its timeout, and then fails with nothing left behind.
+**Cost.** An import or a clone waits for the repair, for up to an hour.

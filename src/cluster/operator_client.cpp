@@ -7,6 +7,7 @@
 
 #include "farheap/errors.hpp"
 #include "protocol/control_codec.hpp"
+#include "protocol/unfinished_name.hpp"
 #include "transport/connection.hpp"
 
 namespace farheap::cluster {
@@ -125,6 +126,7 @@ std::string OperatorClient::call(const std::string& command, const std::string& 
     loop.run_once(deadline - now);
     for (const Asker& asker : askers) {
       if (asker.final() && asker.accepted()) return body_or_throw(asker.last());
+      if (asker.last().body == protocol::kUnderRepair) throw Unavailable(asker.last().body);
       deadline = std::max(deadline, std::min(asker.at_work_at() + timeout, start + longest_work));
     }
     if (std::ranges::all_of(askers, &Asker::shut_out)) break;

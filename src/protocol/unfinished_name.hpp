@@ -12,6 +12,9 @@ namespace farheap::protocol {
 
 inline constexpr std::string_view kUnfinishedPrefix = "importing\t";
 
+/// The leader's reason to put off naming such a heap, and the only one that outlasts a timeout.
+inline constexpr std::string_view kUnderRepair = "the new heap is under repair";
+
 /// Each is different, so that nobody finds what another has left.
 inline std::string unfinished_name(std::uint64_t random) {
   return fmt::format("{}{:016x}", kUnfinishedPrefix, random);

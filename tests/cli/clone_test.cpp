@@ -7,6 +7,7 @@
 #include "cli/shell.hpp"
 #include "farheap/farheap.hpp"
 #include "protocol/object.hpp"
+#include "runtime/api/heap_builder.hpp"
 #include "support/victim.hpp"
 
 namespace farheap::testing::cloning {
@@ -64,6 +65,24 @@ const VictimRole kCutOffRemover("cut-off-remover", [](Progress& /*progress*/,
   heap.remove_root("map");
   heap.flush();
 });
+
+// The repair cannot begin until the clone has said that it waits, which no timeout then ends.
+TEST_F(Clone, WaitsForARepairAndSaysSo) {
+  start_pool({.servers = 2});
+  fill(kValues);
+  const PauseAction action("clone.saved", [&] {
+    pool().kill(NodeKind::kServer, 0);
+    pool().wait_until([](const auto& now) { return now.servers_up == 1; });
+  });
+  int notices = 0;
+  const auto allow_repair = [&] {
+    ++notices;
+    pool().add_server();
+  };
+  runtime::clone_once({.name = "test", .clone_name = "clone"}, {}, [](auto, auto) {}, allow_repair);
+  EXPECT_EQ(notices, 1);
+  expect_clone_as_filled();
+}
 
 TEST_F(Clone, HasNothingThatWasWrittenOrClearedAfterItsInstant) {
   fill(kValues);

@@ -97,6 +97,28 @@ TEST_F(PoolRecovery, GivesUpDisksOnlyByForceAndTheirHeapIsAdoptedWhenTheyReturn)
   expect_filled(100);
 }
 
+TEST_F(PoolRecovery, AnImportUnderAnOrphansNameEndsAtItsTimeout) {
+  const std::string file = pool().folder() / "export";
+  ASSERT_EQ(farheap({"heap", "export", "test", file}).status, 0);
+  stop_control_plane();
+  std::filesystem::remove_all(pool().etcd_data(0));
+  for (const std::size_t server : {0, 1}) pool().kill(NodeKind::kServer, server);
+  start_control_plane();
+  pool().add_server();
+  pool().add_server();
+  pool().wait_until([](const auto& now) { return now.awaits_recovery && now.servers.size() == 4; });
+  ASSERT_EQ(farheap({"pool", "recover", "--force"}).status, 0);
+  for (const std::size_t server : {0, 1}) pool().restart(NodeKind::kServer, server);
+  ASSERT_TRUE(
+      eventually([&] { return farheap({"status", "--json"}).json()["disputed_heaps"] == 1; }));
+  // On a starved machine, an earlier step may run out of time instead.
+  EXPECT_TRUE(eventually([&] {
+    const Outcome import = farheap({"heap", "import", file, "--timeout", "2s"});
+    EXPECT_NE(import.status, 0);
+    return import.output.find("heap adopt") != std::string::npos;
+  }));
+}
+
 TEST_F(PoolRecovery, NoCommandTakesAnOrphansNamesakeForIt) {
   const std::string orphan = farheap({"heap", "list", "--json"}).json()[0]["id"];
   stop_control_plane();

@@ -215,6 +215,68 @@ TEST_F(ForcedRecovery, KeepsAVersionWhoseDraftsNameIsUsedAgain) {
   EXPECT_EQ(read_table().record.value().heap, version);
 }
 
+TEST_F(ForcedRecovery, AVersionThatThawsIsOlderThanOneMadeSince) {
+  const HeapId oldest = open("first", kMiB);
+  const HeapId older = open("second", kMiB);
+  add_witnesses();
+  const testing::MemoryStore backup = store;
+  publish(oldest);
+  publish(older);
+  cut_off({1, 2});
+  force_recovery_from(backup);
+  restart_coordinator(0);
+  run_for(2s);
+  const HeapId newest = open("third", kMiB);
+  publish(newest);
+  bring_back({1, 2});
+  run_for(2 * protocol::RenewLease::kLeaseTime);
+  EXPECT_FALSE(record(newest).removed);
+  EXPECT_EQ(read_table().record.value().heap, newest);
+}
+
+TEST_F(ForcedRecovery, AnAdoptedVersionIsOlderThanOneMadeSince) {
+  publish(open("first", kMiB));
+  publish(open("second", kMiB));
+  add_witnesses();
+  cut_off({1, 2});
+  force_recovery_from({});
+  const HeapId newest = open("third", kMiB);
+  publish(newest);
+  bring_back({1, 2});
+  ASSERT_EQ(insist_on("heap.adopt", {{"heap", "table@2"}}).verdict, Verdict::kOk);
+  run_for(2 * protocol::RenewLease::kLeaseTime);
+  EXPECT_FALSE(record(newest).removed);
+  EXPECT_EQ(read_table().record.value().heap, newest);
+}
+
+TEST_F(ForcedRecovery, KeepsNoRoomForAFrozenHeapWhoseServersAreGivenUp) {
+  freeze_heap();
+  open("b");
+  run_for(5s);
+  ASSERT_EQ(status().frozen_heaps, 1U);
+  for (const ServerId id : {3, 4, 5}) EXPECT_GT(server(id).allowance.limit_bytes, kGiB / 4);
+}
+
+TEST_F(ForcedRecovery, AnImportWhoseNameHasBeenGivenAwayReturnsAsAnOrphan) {
+  const HeapId import = open(protocol::unfinished_name(1), kMiB);
+  const testing::MemoryStore backup = store;
+  ASSERT_EQ(insist(protocol::NameHeap{.owner = owner(import), .name = "a"}).verdict, Verdict::kOk);
+  close(import);
+  add_witnesses();
+  cut_off({1, 2});
+  force_recovery_from(backup);
+  const HeapId namesake = open("a", kMiB);
+  bring_back({1, 2});
+  EXPECT_EQ(status().disputed_heaps, 1U);
+  const protocol::HeapReply opened = take_over();
+  ASSERT_EQ(opened.verdict, Verdict::kOk) << opened.message;
+  EXPECT_EQ(opened.record.value().heap, namesake);
+  ASSERT_EQ(insist_on("heap.adopt", {{"id", hex_id(import)}, {"name", "b"}}).verdict, Verdict::kOk);
+  run_for(2s);
+  EXPECT_EQ(take_over("b").record.value().heap, import);
+  EXPECT_TRUE(status().healthy());
+}
+
 TEST_F(ForcedRecovery, MakesNoEmptyCopyOnADrainedServerThatHasForgottenTheHeap) {
   const HeapId heap = open("a", kMiB);
   run_for(1s);

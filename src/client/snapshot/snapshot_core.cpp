@@ -8,6 +8,7 @@
 
 #include "base/units.hpp"
 #include "protocol/safety_rules.hpp"
+#include "protocol/unfinished_name.hpp"
 
 namespace farheap::client {
 namespace {
@@ -19,6 +20,7 @@ using protocol::ShardIndex;
 constexpr Duration kLongestSnapshotStage = 2s;
 constexpr Duration kFirstSnapshotPause = 100ms;
 constexpr Duration kLongestSnapshotPause = 1s;
+constexpr Duration kNamingPause = 50ms;
 constexpr int kAttemptsForEveryCopy = 3;
 
 }  // namespace
@@ -177,6 +179,7 @@ void SnapshotCore::advance_stage() {
   if (stage_ == Stage::kFinding) return;
   if (stage_ == Stage::kTaken) {
     keep_alive();
+    if (context_.due(ask_for_name_at_)) ask_for_name();
     reads_.remove_if(
         [this](PageRead& read) { return stage_ == Stage::kTaken && advance_read(read); });
     return;
@@ -244,7 +247,19 @@ void SnapshotCore::name_heap(protocol::NameHeap request, Done done) {
   waiter_ = std::move(done);
   deadline_ = context_.deadline();
   context_.record.name = request.name;
-  coordinator_.insist(std::move(request), [this](const protocol::HeapReply& reply) {
+  naming_ = std::move(request);
+  ask_for_name();
+}
+
+void SnapshotCore::ask_for_name() {
+  ask_for_name_at_ = Instant::max();
+  coordinator_.ask(naming_, [this](const protocol::HeapReply& reply) {
+    if (reply.message == protocol::kUnderRepair)
+      return std::exchange(waiter_, nullptr)(make_error<Unavailable>(reply.message));
+    if (reply.verdict == protocol::Verdict::kRetry) {
+      ask_for_name_at_ = context_.now + kNamingPause;
+      return;
+    }
     const bool is_taken = reply.verdict == protocol::Verdict::kInUse;
     std::exchange(waiter_,
                   nullptr)(is_taken ? make_error<InvalidArgument>(reply.message) : error_in(reply));

@@ -58,6 +58,7 @@ class SnapshotCore {
   void tally(const ScanRequest& request, const protocol::TallyFilter& filter,
              Reply<TallyPage> reply);
   void release(protocol::ShardIndex shard);
+  /// Gives `Unavailable` at once while the new heap is under repair, and may then be called again.
   void name_heap(protocol::NameHeap request, Done done);
 
  private:
@@ -116,6 +117,7 @@ class SnapshotCore {
   /// corrupt object or one crash would cost the snapshot. That is worth another attempt.
   bool has_time_for_every_copy() const;
   void forget(protocol::ServerId server);
+  void ask_for_name();
   void end();
 
   // Reading it, in snapshot_reads.cpp.
@@ -150,6 +152,8 @@ class SnapshotCore {
   /// Of the taking, and later of the naming.
   Done waiter_;
   Instant deadline_;
+  protocol::NameHeap naming_;
+  Instant ask_for_name_at_ = Instant::max();
 
   std::list<PageRead> reads_;
   std::uint64_t last_read_id_ = 0;

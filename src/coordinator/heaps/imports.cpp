@@ -86,7 +86,7 @@ protocol::HeapReply name_unfinished_heap(Pool& pool, Heap& heap, const std::stri
   if (reply.verdict != Verdict::kOk) return reply;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     if (!is_on_two_servers(pool, heap, index))
-      return {.verdict = Verdict::kRetry, .message = "the new heap is under repair"};
+      return {.verdict = Verdict::kRetry, .message = std::string(protocol::kUnderRepair)};
   }
   pool.catalog.rename(heap, name);
   return await_servers_of_name(pool, heap);

@@ -104,8 +104,8 @@ void make_next_version(Pool& pool, Heap& heap, const std::string& name, std::uin
   FARHEAP_CHECK(!protocol::is_published(heap.record));
   const std::vector<Heap*> earlier = versions_of(pool, heap.record.tenant, name);
   const std::uint64_t current = earlier.empty() ? 0 : name_of_version(*earlier.back()).version;
-  const PublishedName next{
-      name, std::max(current, pool.catalog.last_removed_version(heap.record.tenant, name)) + 1};
+  const std::uint64_t removed = pool.catalog.last_removed_version(heap.record.tenant, name);
+  const PublishedName next{name, std::max({current, removed, pool.versions_after}) + 1};
   pool.actions.events.push_back(
       fmt::format("heap {} is published as '{}'", hex_id(heap.id()), next.shown()));
   pool.catalog.rename(heap, next.stored());

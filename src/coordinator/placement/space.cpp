@@ -1,6 +1,7 @@
 #include "coordinator/placement/space.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string_view>
@@ -120,6 +121,12 @@ bool any_origin(Pool& pool, const protocol::Shard& shard, const Test& test) {
   });
 }
 
+/// No room is kept for such a shard. A frozen heap's record cannot say that one is lost.
+bool is_given_up(Pool& pool, const Heap& heap, const protocol::Shard& shard) {
+  return shard.lost || (pool.frozen.contains(heap.id()) &&
+                        !any_origin(pool, shard, std::not_fn(&Server::given_up)));
+}
+
 bool size_is_known(Pool& pool, const Heap& heap, ShardIndex index) {
   return any_origin(pool, heap.record.shards[index],
                     [&](const Server& server) { return server.report_on(heap.id()) != nullptr; });
@@ -151,7 +158,7 @@ Estimate bytes_to_replace(Pool& pool, const Heap& heap, const Server& server,
   std::uint64_t unknown = 0;
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     const protocol::Shard& shard = heap.record.shards[index];
-    if (shard.lost || shard.find_member(server.id()) == nullptr) continue;
+    if (is_given_up(pool, heap, shard) || shard.find_member(server.id()) == nullptr) continue;
     if (size_is_known(pool, heap, index)) {
       bytes += pool.shard_bytes(heap, index);
     } else {
@@ -178,7 +185,7 @@ class SilentShards {
       return server.reported || server.report_on(heap_.id()) != nullptr;
     };
     const auto is_heard = [&](const Server& server) { return server.up() && was_heard(server); };
-    if (shard.lost || any_origin(pool_, shard, is_heard)) return {};
+    if (is_given_up(pool_, heap_, shard) || any_origin(pool_, shard, is_heard)) return {};
     if (!any_origin(pool_, shard, was_heard)) return {.guessed = guess()};
     std::uint64_t bytes = 0;
     for (const auto& named : heap_.record.servers) {
@@ -402,7 +409,9 @@ bool is_of_unknown_size(Pool& pool, const Heap& heap) {
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     if (size_is_known(pool, heap, index)) return false;
   }
-  return !std::ranges::all_of(heap.record.shards, &protocol::Shard::lost);
+  return !std::ranges::all_of(heap.record.shards, [&](const protocol::Shard& shard) {
+    return is_given_up(pool, heap, shard);
+  });
 }
 
 void add_pending(Pool& pool, const Heap& heap, PendingBytes& pending) {

@@ -115,6 +115,14 @@ void rebuild(Pool& pool, HeapRecord record) {
   }
 }
 
+/// Whether a frozen heap turns out to have had a name that the pool has given away since.
+bool has_lost_its_name(Pool& pool, const Heap& heap, const HeapRecord& later) {
+  return pool.catalog_checked && pool.frozen.contains(heap.id()) && !heap.queued &&
+         !later.removed && later.name != heap.record.name &&
+         std::ranges::any_of(pool.catalog.named(later.tenant, later.name),
+                             [&](const Heap* other) { return !pool.frozen.contains(other->id()); });
+}
+
 bool descends_from(const HeapRecord& record, protocol::RecordId id) {
   return std::ranges::count(record.ancestors, id) > 0;
 }
@@ -162,7 +170,7 @@ void reconcile(Pool& pool, const Server& server, HeapId heap) {
 
 void recover_record(Pool& pool, const Server& server, HeapRecord offered) {
   if (!well_formed(offered)) return;
-  const Heap* known = pool.catalog.find(offered.heap);
+  Heap* known = pool.catalog.find(offered.heap);
   const Lineage lineage =
       known != nullptr ? protocol::lineage_of(offered, known->record) : Lineage::kFork;
   if (lineage == Lineage::kSame || lineage == Lineage::kAncestor) return;
@@ -181,6 +189,9 @@ void recover_record(Pool& pool, const Server& server, HeapRecord offered) {
     // A removal in another history leaves no copy to choose.
     if (!offered.removed) dispute(pool, std::move(offered));
     return;
+  } else if (known != nullptr && has_lost_its_name(pool, *known, offered)) {
+    make_orphan(pool, *known);
+    return dispute(pool, std::move(offered));
   }
   pool.actions.events.push_back(
       fmt::format("etcd is behind server {}: rebuilt the record of heap {} at epoch {}",

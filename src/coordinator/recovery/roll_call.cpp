@@ -23,6 +23,10 @@ constexpr int kHeaplessGenerationShift = 16;
 constexpr Duration kWitnessesLateAfter = std::chrono::milliseconds(750);
 constexpr Duration kThawInterval = std::chrono::milliseconds(200);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
+/// The note that has `Pool::versions_after`.
+constexpr Roll::Note kVersionsAfter{52};
+/// No name gets so many versions under one leader, so a later generation's are all higher.
+constexpr std::uint64_t kVersionsInAGeneration = 1'000'000'000;
 
 std::uint64_t latest_generation_in(const Roll& roll) {
   return std::max(roll.generation(), roll.number >> Roll::kGenerationShift);
@@ -50,6 +54,15 @@ void list_holders(Roster& roster, Roll& roll) {
   }
   roll.servers.insert(roll.servers.end(), down.begin(), down.end());
   if (!down.empty()) roll.notes[Roll::Note::kDown] = down.size();
+}
+
+/// One that has ended with no disk brings nothing back. A pool that looks new cannot name any.
+bool may_see_a_server_return(const CatalogCheck& check) {
+  return check.looks_new() ||
+         std::ranges::any_of(check.missed(), [&](const protocol::ServerAddress& named) {
+           const Server* server = check.pool.roster.find(named.server);
+           return server == nullptr || !server->dead();
+         });
 }
 
 /// For an order to recover, once the servers that are heard have given all that they have.
@@ -282,10 +295,12 @@ void RollCall::end_check(Pool& pool) {
   pool.frozen = {};
   pool.frozen.learn_from(check.newest());
   quotas_after_ = check.newest().note(Roll::Note::kQuotasAfter);
+  pool.versions_after = check.newest().note(kVersionsAfter);
   if (doubt_ == Doubt::kNone) return;
   // A number of zero would be no note, and no roll with that number has a quota.
-  if (check.may_have_missed_a_rollback() || check.is_behind_note() || check.looks_new())
-    quotas_after_ = std::max<std::uint64_t>(check.newest().number, 1);
+  const bool may_have_missed_rolls =
+      check.may_have_missed_a_rollback() || check.is_behind_note() || check.looks_new();
+  if (may_have_missed_rolls) quotas_after_ = std::max<std::uint64_t>(check.newest().number, 1);
   const bool is_behind = check.etcd_went_back() || check.is_behind_note();
   const bool matches = !is_behind || check.catalog_matches() || weed_catalog(check);
   if (is_behind) {
@@ -294,6 +309,9 @@ void RollCall::end_check(Pool& pool) {
         pool.recovery.has_lost_records ? "etcd had gone back, and no server has all that it lost"
                                        : "etcd had gone back, and has caught up with the servers");
   }
+  // A lost version may return, and its number alone says that it is the older.
+  if ((may_have_missed_rolls || !matches) && may_see_a_server_return(check))
+    pool.versions_after = stored_.generation() * kVersionsInAGeneration;
   freeze_unproven_heaps(check, matches);
   if (!check.etcd_went_back()) return;
   if (const auto settings = Settings::of(heard_)) pool.catalog.restore(*settings);
@@ -374,6 +392,7 @@ void RollCall::draw_up(Pool& pool) {
     stored_.attach(Roll::kForgotten, forgotten);
   }
   if (quotas_after_ != 0) stored_.notes[Roll::Note::kQuotasAfter] = quotas_after_;
+  if (pool.versions_after != 0) stored_.notes[kVersionsAfter] = pool.versions_after;
   pool.frozen.attach_to(stored_);
   attach_dark_domains(pool, stored_);
   attach_unpublished_takeovers(pool, stored_);

@@ -76,6 +76,9 @@ struct Pool {
   /// Until it has, nothing could vouch for a record, so no heap is made.
   bool has_witnesses = false;
   Recovery recovery;
+  /// Every new version gets a higher number, since a recovery may have lost those up to this. Each
+  /// roll carries it.
+  std::uint64_t versions_after = 0;
   Leftovers leftovers;
   /// Heaps whose record has been replaced as a whole, and whose servers have yet to be reviewed.
   std::vector<HeapId> adopted;

@@ -1,9 +1,12 @@
 #include "runtime/api/heap_builder.hpp"
 
+#include <thread>
 #include <utility>
 
+#include "base/clock.hpp"
 #include "base/pause_point.hpp"
 #include "base/random_id.hpp"
+#include "base/uncancellable.hpp"
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/checksum.hpp"
@@ -18,12 +21,29 @@ namespace {
 /// Only the catalog's records and the roots' headers take any of it.
 constexpr std::size_t kBuilderBudgetBytes = 60 * kMiB;
 constexpr std::size_t kBuilderUnsavedBytes = 4 * kMiB;
+constexpr Duration kLongestRepair = std::chrono::hours(1);
+constexpr Duration kRepairPollInterval = std::chrono::milliseconds(200);
 
 // With a runtime of its own, it holds up no other heap's saving.
 Heap open_unfinished(std::string_view name, HeapOptions options) {
   options.create = true;
   options.runtime = Runtime({.budget_bytes = kBuilderBudgetBytes});
   return Heap::open(name, options);
+}
+
+// A repair's length follows the heap's size, so the timeout is only for each answer of the leader.
+void outwait_repair(FunctionRef<void()> give_name, const std::function<void()>& on_repair) {
+  const Uncancellable uncancellable;
+  const Instant deadline = Clock::now() + kLongestRepair;
+  for (bool is_first = true;; is_first = false) {
+    try {
+      return give_name();
+    } catch (const Unavailable& cause) {
+      if (cause.what() != protocol::kUnderRepair || Clock::now() >= deadline) throw;
+    }
+    if (is_first && on_repair) on_repair();
+    std::this_thread::sleep_for(kRepairPollInterval);
+  }
 }
 
 }  // namespace
@@ -96,13 +116,15 @@ void HeapBuilder::send(std::size_t most_unsaved_bytes) {
   }
 }
 
-void HeapBuilder::finish(std::uint64_t pointer_id,
-                         FunctionRef<void(protocol::Ownership)> give_name) {
+void HeapBuilder::finish(std::uint64_t pointer_id, FunctionRef<void(protocol::Ownership)> give_name,
+                         const std::function<void()>& on_repair) {
   send(0);
   heap_.catalog().adopt_pointers(pointer_id);
   heap_.flush();
+  pause_point("clone.saved");
   try {
-    give_name({heap_.id(), heap_.session().succession().own_epoch});
+    outwait_repair([&] { give_name({heap_.id(), heap_.session().succession().own_epoch}); },
+                   on_repair);
   } catch (const Unavailable& cause) {
     if (try_destroy()) throw;
     throw OutcomeUnknown(std::string(cause.what()) +
@@ -118,7 +140,7 @@ void HeapBuilder::finish(std::uint64_t pointer_id,
 }
 
 void clone_once(const protocol::FindHeap& heap, const HeapOptions& options,
-                HeapImage::VisitPage on_page) {
+                HeapImage::VisitPage on_page, const std::function<void()>& on_repair) {
   HeapImage image(heap, options);
   HeapBuilder clone(protocol::unfinished_name(random_id()), options);
   image.for_each_page([&](protocol::ContainerId container, HeapImage::Objects objects) {
@@ -126,9 +148,12 @@ void clone_once(const protocol::FindHeap& heap, const HeapOptions& options,
     clone.add(container, objects);
     on_page(container, objects);
   });
-  clone.finish(image.pointer_id(), [&](protocol::Ownership owner) {
-    image.name_heap({.owner = owner, .name = heap.clone_name.value_or("")});
-  });
+  clone.finish(
+      image.pointer_id(),
+      [&](protocol::Ownership owner) {
+        image.name_heap({.owner = owner, .name = heap.clone_name.value_or("")});
+      },
+      on_repair);
 }
 
 }  // namespace farheap::runtime

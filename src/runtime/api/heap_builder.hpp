@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <string_view>
 
 #include "client/write_batch.hpp"
@@ -22,8 +23,10 @@ class HeapBuilder {
   ~HeapBuilder();
 
   void add(protocol::ContainerId container, HeapImage::Objects objects);
-  /// Saves everything, calls `give_name`, and closes the heap.
-  void finish(std::uint64_t pointer_id, FunctionRef<void(protocol::Ownership)> give_name);
+  /// Saves everything, calls `give_name`, and closes the heap. If the heap is under repair, it
+  /// calls `on_repair` once, and tries again for up to an hour.
+  void finish(std::uint64_t pointer_id, FunctionRef<void(protocol::Ownership)> give_name,
+              const std::function<void()>& on_repair);
 
  private:
   void pay(protocol::ShardIndex shard, std::uint64_t bytes);
@@ -41,6 +44,6 @@ class HeapBuilder {
 
 /// `heap` has the clone's name. `on_page` hears of each page that has been copied.
 void clone_once(const protocol::FindHeap& heap, const HeapOptions& options,
-                HeapImage::VisitPage on_page);
+                HeapImage::VisitPage on_page, const std::function<void()>& on_repair = {});
 
 }  // namespace farheap::runtime
