@@ -95,7 +95,9 @@ const VictimRole kExitsBesideVisitor("exits-beside-visitor", [](Progress&,
   const TwinMap map = unsaved_twos(heap);
   std::atomic<bool> is_inside{false};
   std::thread([&] {
-    Pipeline<std::uint64_t, Twins, StayHalfWay> pipeline(map, StayHalfWay{&is_inside});
+    // LeakSanitizer does not look at the stack of a thread that stays in a task.
+    static auto& pipeline =
+        *new Pipeline<std::uint64_t, Twins, StayHalfWay>(map, StayHalfWay{&is_inside});
     start_raise(pipeline);
     if (is_held_up != 0) hold_up(pipeline, map);
     pipeline.wait();
