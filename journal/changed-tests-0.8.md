@@ -1,22 +1,23 @@
 # Tests that the fixes of 0.8 changed
 
 A second, model reader, which wrote none of these changes, read the difference from 0.7.0 of every test, checker, script and page of the manual. It read up to b033ad15, and built and ran nothing.
+The rows that say **Mended** were changed after that reading.
 Each verdict is against the manual of 0.7.0. Files that only gained tests, assertions or modes are not listed. No existing seed, count of seeds or time limit was changed.
 
 ## Weaker
 
 | Test | Change | Verdict | What would mend it |
 |---|---|---|---|
-| The simulator's check of a sealed heap | A heap may end sealed with no old disk, if it was frozen and any server has lost its data. | A new excuse, wider than the manual's. It asks neither that etcd was in doubt, nor that the missing server could bring a record back. Such a seed also skips the checks of stops, clones and health. | Require `restored_ \|\| has_doubted` in `give_up_frozen_heap`, and count these seeds. |
+| The simulator's check of a sealed heap | A heap may end sealed with no old disk, if it was frozen and any server has lost its data. | A new excuse, wider than the manual's. It asks neither that etcd was in doubt, nor that the missing server could bring a record back. Such a seed also skips the checks of stops, clones and health. | **Mended** in part: `give_up_frozen_heap` requires that etcd was restored or in doubt. It still does not ask what the missing server held, and these seeds are not counted. |
 | `ForgottenWitnesses.TheHeapWaitsForItsLaterServers*` | It expects one more owner epoch, since the thaw fences a silent owner. | The old test was right by "silence never takes a heap". The new one asserts that the heap is released with nobody's word. | Keep the heap shut until that owner shows its record, or `heap release`. |
 | `Rollback.OfARecordThatOnlyTheOwnerHas*` | The owner must get `Fenced`, where it had to go on saving. | As strict about epochs, and weaker for the owner. 0.7 named that error only under `--force`, which this test does not use. | State it among the promises, as a cost. |
-| The two `LastCopysCheck.KnownBug*` | They are ordinary tests that ask for "not emptied", and no longer for "sound". | The loss is fixed. The wrong inference is not, and no test is now expected to fail for its needless seal. | Keep the old expected failure beside the new assertions. |
-| `ReturnedDisk.IsOldIfItLacksItsSubstitutesFirstWatermark` | It expects a seal in place of `DataLost`. | The seal is what the manual promises for an old disk beside a lost one. But the test no longer opens or reads anything. | Check that an open is refused, and read a clone. |
-| `Flash.AValueThatWasReadEarlier*`, `Flash.ADriveThatGivesNothing*` | They drop the reply, where each read had to give a corrupt value. | A refusal is now right. But an answer of "absent" would pass too, and did not before. | Require a refusal or a corrupt value. |
-| `ShortMemory.ValuesTooSmallToSpill*`, now `KeysThatCannotSpill*` | Its values have 0 B, not 40. | The old premise is gone, as such values spill. But no test now buys credit for small values to the end and checks that each save is taken. | Run the loop with 40 B too. |
-| Python's `test_an_exit_saves_despite_open_streams_and_busy_threads` | It has three more threads and a slow finalization, but each thread sleeps 1 ms between calls. | Stricter in kinds, and weaker in timing: the thread that looks keys up is now seldom in the library at the exit. | Let `spin` run with no sleep. |
-| Python's `test_workers_save_the_heaps_that_they_leave_open` | It empties the fork server's list of preloaded modules. | The default list is no longer tested. | Empty it only in the test that opens a heap at import. |
-| The program simulator's `--migrations` | During a migration it excuses any `UsageError` that says `migrate_root` or "removed". | Only the new mode has it. It covers every container and every read, and the manual only writes to the old root, frees, and its ended handles. | Excuse other containers only for `migrate_root`. |
+| The two `LastCopysCheck.KnownBug*` | They are ordinary tests that ask for "not emptied", and no longer for "sound". | The loss is fixed. The wrong inference is not, and no test is now expected to fail for its needless seal. | **Mended:** they are `KnownBug` tests again, with the old expected failure beside the new assertions. |
+| `ReturnedDisk.IsOldIfItLacksItsSubstitutesFirstWatermark` | It expects a seal in place of `DataLost`. | The seal is what the manual promises for an old disk beside a lost one. But the test no longer opens or reads anything. | **Mended:** an open must be refused, and a clone must have every key, and the old disk's value of the first. |
+| `Flash.AValueThatWasReadEarlier*`, `Flash.ADriveThatGivesNothing*` | They drop the reply, where each read had to give a corrupt value. | A refusal is now right. But an answer of "absent" would pass too, and did not before. | **Mended:** each read must give `kNotServed`, or an object that is corrupt. |
+| `ShortMemory.ValuesTooSmallToSpill*`, now `KeysThatCannotSpill*` | Its values have 0 B, not 40. | The old premise is gone, as such values spill. But no test now buys credit for small values to the end and checks that each save is taken. | **Mended:** `SmallValuesUseUpTheCreditBeforeTheMemory` runs the loop with 40 B, and has the old assertions. It takes 8 s, and passed once in 210 s under ThreadSanitizer, so the sanitized builds skip it. |
+| Python's `test_an_exit_saves_despite_open_streams_and_busy_threads` | It has three more threads and a slow finalization, but each thread sleeps 1 ms between calls. | Stricter in kinds, and weaker in timing: the thread that looks keys up is now seldom in the library at the exit. | **Mended:** `spin` runs with no sleep. |
+| Python's `test_workers_save_the_heaps_that_they_leave_open` | It empties the fork server's list of preloaded modules. | The default list is no longer tested. | **Mended:** only the test that opens a heap at import empties it. |
+| The program simulator's `--migrations` | During a migration it excuses any `UsageError` that says `migrate_root` or "removed". | Only the new mode has it. It covers every container and every read, and the manual only writes to the old root, frees, and its ended handles. | **Mended:** "removed" is excused only in the mix that is migrated, though in any of its calls. |
 | `tests/known_bugs/run` | A case that is marked `# slow` runs only if named. | No older case has the mark. Six new ones do, so CI only compiles them. | Say so beside them. |
 
 ## The old test was wrong, or the new one is as strict
@@ -54,7 +55,7 @@ Each verdict is against the manual of 0.7.0. Files that only gained tests, asser
 | Operations: when etcd is lost | An owner that the leader cannot ask gets `Fenced`. | Weaker. It happens without `--force` too, and releases the heap. The promises still say "silence never takes a heap", and "nothing is lost; open heaps read and save". |
 | Operations, and the command line | `accept-loss` seals a frozen heap. A server with its copies does not stop. `heap get` and `heap roots` refuse a sealed heap. | Less available, as the [cost of a fix](one-history.md#what-it-costs). |
 | Failures: with disks | A last copy that "seems to lack a saved write" seals the heap. | Right for an old copy. For a sound one it is the open bug above, which reads here as a rule. |
-| Servers: disks | A checkpoint goes without a value after 30 tries. | An open bug that reads as a rule. The disk has that value sound, in the files that the checkpoint replaces. It takes a bad page of flash, and no twin for 30 s. |
+| Servers: disks | A checkpoint goes without a value after 30 tries. | An open bug that reads as a rule. The disk has that value sound, in the files that the checkpoint replaces. It takes a bad page of flash, and no twin for 30 s. `UnreadValue.KnownBug*` now shows it. |
 | Sizing: flash | A drive's errors no longer end its server. | Stronger |
 | Types: changing a type | Copied owning fields behind a `Ptr` are freed only by `collect`. No object gives one up meanwhile. New writes wait for 50 ms at a time. | Narrower than 0.7, whose way lost data. The first is a leak that reads as a rule. |
 | Types: what is compared | A root of 0.7 learns its formats and inner codecs from the first new program. | No weaker. It is silent, so it belongs among the limits. |

@@ -21,7 +21,7 @@ A disk that goes back to just then, by too little to be known as old, can now pa
 
 That reading also found two siblings, which emptied a sound last copy in the same way. Each test builds the extents. Neither has been seen in a seed or on a real pool, and they came too late for 0.7. [Such a copy is now kept](../last-copies.md), and its heap is sealed. The inference is still wrong, so that seal is needless.
 
-| `LastCopysCheck.KeepsACopyWith...` | Cause |
+| `LastCopysCheck.KnownBugMisses...` | Cause |
 |---|---|
-| `WritesAfterAFirstWatermarkThatLags` | The copy takes 2.2 and 2.3, and then 2.4 with the watermark 2.2. Neither `through` nor `earlier_newest` follows 2.4, until a watermark catches up with the writes. |
+| `TheWritesAfterAFirstWatermarkThatLags` | The copy takes 2.2 and 2.3, and then 2.4 with the watermark 2.2. Neither `through` nor `earlier_newest` follows 2.4, until a watermark catches up with the writes. |
 | `AWriteThatWasSavedAfterTheSubstituteCame` | The substitute took a write before its first watermark, which therefore has a date. `weigh_watermark` makes no allowance for a fill's tail then. |

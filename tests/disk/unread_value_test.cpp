@@ -1,4 +1,5 @@
 // A checkpoint must not replace a sound value on the disk with one that flash did not give.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/units.hpp"
@@ -51,7 +52,8 @@ class UnreadValue : public testing::Test {
     const Table& table = *server->copy(0).held()->find(1);
     const std::string key = script.key(0, 1);
     std::string scratch;
-    return std::string(table.find(table.hash_of(key), key)->value(scratch));
+    const Object* const object = table.find(table.hash_of(key), key);
+    return object != nullptr ? std::string(object->value(scratch)) : "absent";
   }
 
   sim::SimulatedDisk disk;
@@ -89,6 +91,17 @@ TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotHoldUpTheLogForGood) {
   EXPECT_FALSE(has_checkpoint());
   for (int second = 0; second < 20 && !has_checkpoint(); ++second) write_to_other_shard(64 * kKiB);
   EXPECT_TRUE(has_checkpoint());
+}
+
+// Expected to fail: journal/changed-tests-0.8.md. The checkpoint replaces files that have it sound.
+TEST_F(UnreadValue, KnownBugThatNobodyEverGivesIsLostFromTheDiskToo) {
+  break_drive();
+  for (int second = 0; second < 25; ++second) write_to_other_shard(kKiB);
+  for (int second = 0; second < 20 && !has_checkpoint(); ++second) write_to_other_shard(64 * kKiB);
+  ASSERT_TRUE(has_checkpoint());
+  for (int second = 0; second < 3; ++second) write_to_other_shard(kKiB);
+  const std::string value = value_after_power_cut();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, std::string(256, 's')), "value");
 }
 
 }  // namespace

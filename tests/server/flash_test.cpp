@@ -52,11 +52,23 @@ class Flash : public ReplicaTest {
   }
   Lane& lane() { return server(1).holdings.store().lane(0); }
   bool is_failing() { return server(1).holdings.store().flash()->is_failing(); }
+  /// Reads a value that the drive does not give. That must be refused, or else come as corrupt.
+  bool is_refused(const std::string& key) {
+    const auto reply = first_.ask(protocol::Read{0, kContainer, key});
+    if (const auto* refusal = std::get_if<protocol::Refusal>(&reply)) {
+      EXPECT_EQ(refusal->status, DataStatus::kNotServed) << key;
+      return true;
+    }
+    const auto object = std::get<protocol::ReadResult>(reply).object.value();
+    EXPECT_NE(object.checksum, protocol::object_checksum(kHeap, kContainer, key, object.value))
+        << key;
+    return false;
+  }
   /// Reads one value after another, until the server stops blaming the values.
   void fail_drive() {
     server(1).flash->fails_reads = true;
     for (const auto& [key, value] : model_) {
-      if (first_.status_of(protocol::Read{0, kContainer, key}) == DataStatus::kNotServed) return;
+      if (is_refused(key)) return;
     }
     FAIL() << "it has given every value as corrupt";
   }
@@ -271,7 +283,7 @@ TEST_F(Flash, AValueThatWasReadEarlierDoesNotVouchForTheDrive) {
   ASSERT_TRUE(reads_sound("0"));
   server(1).flash->fails_reads = true;
   for (int key = 1; key < 50; ++key) {
-    first_.status_of(protocol::Read{0, kContainer, std::to_string(key)});
+    is_refused(std::to_string(key));
     ASSERT_TRUE(reads_sound("0"));
   }
   EXPECT_TRUE(is_failing());
@@ -281,7 +293,7 @@ TEST_F(Flash, AWriteThatSucceedsExcusesNoFailedRead) {
   save(0, 50, 40'000);
   server(1).flash->fails_reads = true;
   for (int key = 1; key < 50; ++key) {
-    first_.status_of(protocol::Read{0, kContainer, std::to_string(key)});
+    is_refused(std::to_string(key));
     save(0, 1, 256);
   }
   EXPECT_TRUE(is_failing());
@@ -400,6 +412,18 @@ class ShortMemory : public Flash {
                .memory_bytes = kMemoryBytes,
                .spills_everything = false}) {}
 
+  /// Saves new keys for as long as it gets credit. Every save must be taken.
+  void expect_credit_to_end_first(std::size_t value_bytes) {
+    const std::uint64_t batch_bytes = 1000 * protocol::footprint(6, value_bytes);
+    std::size_t keys = 0;
+    while (first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{batch_bytes, batch_bytes})
+               .balance.credit_bytes >= batch_bytes) {
+      ASSERT_NO_FATAL_FAILURE(save(std::exchange(keys, keys + 1000), 1000, value_bytes));
+      ASSERT_FALSE(HasFailure());
+    }
+    EXPECT_GT(report(1).memory_used_bytes, kMemoryBytes * 3 / 4);
+    EXPECT_GT(used_bytes(1), server(1).holdings.capacity_bytes() * 9 / 10);
+  }
   /// A second heap, which has its preferred copy on server 2.
   void add_mirror_heap(std::size_t count, std::size_t value_bytes) {
     record.heap = kHeap + 1;
@@ -454,15 +478,14 @@ TEST_F(ShortMemory, HoldsFourTimesItsMemoryAndSaysThatReadsAreSlow) {
 }
 
 TEST_F(ShortMemory, KeysThatCannotSpillUseUpTheCreditBeforeTheMemory) {
-  constexpr std::uint64_t kBatchBytes = 1000 * protocol::footprint(6, 0);
-  std::size_t keys = 0;
-  while (first_.ask_for<protocol::CreditGrant>(protocol::AskCredit{kBatchBytes, kBatchBytes})
-             .balance.credit_bytes >= kBatchBytes) {
-    ASSERT_NO_FATAL_FAILURE(save(std::exchange(keys, keys + 1000), 1000, 0));
-    ASSERT_FALSE(HasFailure());
-  }
-  EXPECT_GT(report(1).memory_used_bytes, kMemoryBytes * 3 / 4);
-  EXPECT_GT(used_bytes(1), server(1).holdings.capacity_bytes() * 9 / 10);
+  expect_credit_to_end_first(0);
+}
+
+TEST_F(ShortMemory, SmallValuesUseUpTheCreditBeforeTheMemory) {
+#ifdef FARHEAP_SANITIZED
+  GTEST_SKIP() << "a sanitizer makes it take minutes";
+#endif
+  expect_credit_to_end_first(40);
 }
 
 TEST_F(ShortMemory, SmallValuesSpillLastAndDoNotFillThePool) {

@@ -135,6 +135,7 @@ void Simulation::give_up_frozen_heap() {
   const auto has_thawed = [this] { return !is_frozen(); };
   if (!has_sealed_a_frozen_heap && (has_thawed() || world.run_until(has_thawed, 10s))) return;
   if (!has_lost_a_server()) world.violate("the heap stayed frozen, though every server was back");
+  if (!restored_ && !has_doubted) world.violate("the heap froze, though etcd was never in doubt");
   for (int round = 0; round < 20 && is_frozen(); ++round) {
     accept_loss();
     world.run_for(500ms);

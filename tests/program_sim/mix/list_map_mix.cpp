@@ -105,7 +105,7 @@ class ListMapMix final : public KeyedMix {
       calls.push_back(history().begin(erases(key)));
     }
     model().world().trace("clear");
-    const Result result = model().result_of("clear", [&] { lists_.clear(); });
+    const Result result = model().result_of("clear", [&] { lists_.clear(); }, &history());
     std::set<Answer> allowed;
     for (const Moment each : calls) {
       if (result == Result::kReturned) history().end(each, std::nullopt, allowed);

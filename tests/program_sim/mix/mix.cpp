@@ -114,6 +114,7 @@ bool Mix::try_migrate() {
     if (one_in(4)) throw GivenUp{};  // NOLINT(*-exception-baseclass)
   };
   model_.world().trace("{} is migrated on thread {}", name_, Threads::self()->number);
+  model_.migrated_mix = &history_;
   bool is_migrated = false;
   attempt("migrate", [&] {
     try {
@@ -133,13 +134,15 @@ bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> mak
   model_.world().trace("#{} on thread {}: {} {}", call, Threads::self()->number, name_, what);
   Answer answer = kOutOfRange;
   const bool must_throw = model_.run.has_let_go;
-  const Result result = model_.result_of(fmt::format("{} #{} {}", name_, call, what), [&] {
+  const auto answer_it = [&] {
     try {
       Machine::get().threads.note_call();
       answer = make();
     } catch (const std::out_of_range&) {  // NOLINT(bugprone-empty-catch): that is the answer.
     }
-  });
+  };
+  const Result result =
+      model_.result_of(fmt::format("{} #{} {}", name_, call, what), answer_it, &history_);
   if (result == Result::kFailed && timing == Timing::kPerhapsIfItThrows) {
     return history_.end_in_doubt(call), false;
   }
@@ -159,7 +162,7 @@ bool Mix::call(const std::string& what, Effect effect, FunctionRef<Answer()> mak
 }
 
 bool Mix::attempt(const std::string& what, FunctionRef<void()> make) {
-  return model_.attempt(fmt::format("{} {}", name_, what), make);
+  return model_.result_of(fmt::format("{} {}", name_, what), make, &history_) == Result::kReturned;
 }
 
 void Mix::abandon(const std::string& what, FunctionRef<void()> make) {

@@ -32,14 +32,15 @@ void ProgramModel::fail(const std::string& what) {
 }
 
 std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& error,
-                                                          Instant began,
-                                                          std::uint64_t losses) const {
+                                                          Instant began, std::uint64_t losses,
+                                                          const History* mix) const {
   const bool says_closed = is_a<Forked>(error) || absl::StrContains(error.what(), "closed") ||
                            absl::StrContains(error.what(), "not open");
   if (is_a<HandedOver>(error) && run.is_asked_for_heap) return Result::kRefused;
   if (is_a<UsageError>(error) && says_closed && run.is_closing) return Result::kRefused;
-  const bool says_migrated =
-      absl::StrContains(error.what(), "migrate_root") || absl::StrContains(error.what(), "removed");
+  const bool is_migrated = mix != nullptr && mix == migrated_mix;
+  const bool says_migrated = absl::StrContains(error.what(), "migrate_root") ||
+                             (is_migrated && absl::StrContains(error.what(), "removed"));
   if (is_a<UsageError>(error) && says_migrated && migration.was_in_force_since(began))
     return Result::kRefused;
   if (is_a<UnseenFailure>(error) && dropped_call.was_in_force_since(began))
@@ -59,7 +60,8 @@ std::optional<ProgramModel::Result> ProgramModel::explain(const std::exception& 
   return std::nullopt;
 }
 
-ProgramModel::Result ProgramModel::result_of(std::string_view what, FunctionRef<void()> calls) {
+ProgramModel::Result ProgramModel::result_of(std::string_view what, FunctionRef<void()> calls,
+                                             const History* mix) {
   const Instant began = world_.now();
   const std::uint64_t lost_before = datagrams_lost();
   try {
@@ -68,7 +70,7 @@ ProgramModel::Result ProgramModel::result_of(std::string_view what, FunctionRef<
     return Result::kReturned;
   } catch (const std::exception& error) {
     const Shield shield;
-    const std::optional<Result> result = explain(error, began, datagrams_lost() - lost_before);
+    const std::optional<Result> result = explain(error, began, datagrams_lost() - lost_before, mix);
     if (!result) fail(fmt::format("{} threw with no cause: {}", what, error.what()));
     world_.trace("{} threw: {}", what, error.what());
     may_have_leaked = true;

@@ -59,7 +59,8 @@ class ProgramModel {
   [[noreturn]] void fail(const std::string& what);
 
   /// Runs calls of the library. An error is a violation unless its cause was in force meanwhile.
-  Result result_of(std::string_view what, FunctionRef<void()> calls);
+  /// `mix` is the history of the mix that makes them, if one does.
+  Result result_of(std::string_view what, FunctionRef<void()> calls, const History* mix = nullptr);
   bool attempt(std::string_view what, FunctionRef<void()> calls) {
     return result_of(what, calls) == Result::kReturned;
   }
@@ -87,6 +88,8 @@ class ProgramModel {
   Cause dropped_call{world_, 0s};
   /// It lasts until the old root's handles have gone.
   Cause migration{world_, 0s};
+  /// The mix of the latest migration. Only its calls may find their root removed.
+  const History* migrated_mix = nullptr;
   /// Otherwise no fault outlasts it.
   bool has_short_timeout = false;
   Run run;
@@ -95,8 +98,8 @@ class ProgramModel {
 
  private:
   /// Empty if nothing explains it.
-  std::optional<Result> explain(const std::exception& error, Instant began,
-                                std::uint64_t losses) const;
+  std::optional<Result> explain(const std::exception& error, Instant began, std::uint64_t losses,
+                                const History* mix) const;
 
   Tag last_tag_ = 1000;
 };

@@ -24,6 +24,7 @@ class ReturnedDisk : public LastCopy {
     start({.servers = 3, .shards = 1, .disks = 3});
     const auto [stopped, twin] = members();
     const SimulatedDisk::Image image = sim.disk(stopped)->image();
+    earlier = stored(stopped, 0);
     put(0);
     stop(stopped);
     put(1);
@@ -54,7 +55,22 @@ class ReturnedDisk : public LastCopy {
     ASSERT_TRUE(sim.give_up_lost_disks());
     EXPECT_TRUE(protocol::is_sealed(sim.record()));
     EXPECT_FALSE(sim.record().shards[0].lost);
+    const Owner& refused = sim.start_owner({.take_over = true});
+    ASSERT_TRUE(eventually([&] { return refused.opened() != Outcome::kPending; }));
+    EXPECT_EQ(refused.opened(), Outcome::kOther);
+    expect_clone_of_the_old_disk();
   }
+
+  void expect_clone_of_the_old_disk() {
+    for (const Key key : {0, 1}) sim.model.take_back_saves(key, {});
+    const auto reader = sim.start_reader();
+    reader->read_all();
+    ASSERT_TRUE(eventually([&] { return reader->outcome() == Outcome::kOk; })) << reader->message();
+    EXPECT_EQ(reader->found().size(), kKeys);
+    EXPECT_EQ(reader->found().at(0), earlier);
+  }
+
+  Value earlier;
 };
 
 TEST_F(ReturnedDisk, PassesAfterAStopThoughTheHeapWasOpenedMeanwhile) {
