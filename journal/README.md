@@ -15,6 +15,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What did the fixes of 0.4 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | What did those of 0.6 cost? | [cost-of-the-fixes-0.6](cost-of-the-fixes-0.6.md) |
 | What did the rules of 0.7 cost? | [cost-of-the-fixes-0.7](cost-of-the-fixes-0.7.md) |
+| What did the first fixes after 0.7 cost? | [cost-of-the-fixes-0.8](cost-of-the-fixes-0.8.md) |
+| Where does the main job's time go? | [where-the-time-goes](where-the-time-goes.md) |
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
 | What breaks at billions of objects? | [real-size](real-size.md) |
 | What breaks at 4,000 heaps? | [fleet](fleet.md) |
@@ -241,6 +243,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Why did fresh seeds break stops and snapshots? | [stops-that-seeds-found](stops-that-seeds-found.md) |
 | Do the bug scripts hold after those rules? | [scripts-after-the-rules](scripts-after-the-rules.md) |
 | Are the tests that the rules of 0.7 changed as strict? | [changed-tests-0.7](changed-tests-0.7.md) |
+| And those that the fixes of 0.8 changed? | [changed-tests-0.8](changed-tests-0.8.md) |
+| What did independent tests find in those fixes? | [tests-of-the-fixes-0.8](tests-of-the-fixes-0.8.md) |
 | How were the checkers made stricter? | [strict-checkers](strict-checkers.md) |
 | How were the releases checked? | [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) with [its records](release-check-0.6-records.md) and [scripts](release-check-0.6-scripts.md), [0.7](release-check-0.7.md) with [its records](release-check-0.7-records.md), [program seeds](release-check-0.7-program-seeds.md) |
 | What became of each weakness that 0.5.0 admitted? | [verdicts](verdicts.md) |
