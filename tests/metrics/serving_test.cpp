@@ -10,10 +10,12 @@
 #include <csignal>
 #include <locale>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "base/file_descriptor.hpp"
 #include "base/fork.hpp"
+#include "base/pause_point.hpp"
 #include "cli/shell.hpp"
 #include "farheap/unique_ptr.hpp"
 #include "runtime/api/metrics_ports.hpp"
@@ -101,7 +103,10 @@ TEST_F(ServingTest, GivesEachRootsHitsMissesPrefetchesAndBytes) {
   const std::string before = scrape();
   EXPECT_EQ(resident - value(before, "root_resident_bytes", label), 10 * 32);
 
+  const std::uint64_t prefetches = heap.stats().total.prefetches;
   users.prefetch(std::array<std::uint64_t, 3>{0, 1, 2});
+  // A read that joins a prefetch can start it again, which the next test shows.
+  ASSERT_TRUE(eventually([&] { return heap.stats().total.prefetches == prefetches + 3; }));
   for (std::uint64_t key = 0; key < 5; ++key) users.get(key);
   users.put(4, 1);
   const std::string page = scrape();
@@ -117,6 +122,26 @@ TEST_F(ServingTest, GivesEachRootsHitsMissesPrefetchesAndBytes) {
   EXPECT_EQ(rise("root_dirty_bytes"), 16);
   EXPECT_EQ(value(page, "root_misses_total", R"(root="idle")"), 0);
   EXPECT_EQ(values(page, "program_miss_ratio").size(), 4U);
+}
+
+// It passes while the bug shows: journal/bugs/restarted-fetch-counts-twice.md.
+TEST_F(ServingTest, KnownBugAFetchThatIsRestartedCountsTwice) {
+  Heap heap = Heap::open("test", options());
+  Counts users = heap.root<Counts>("users");
+  users.put(0, 7);
+  heap.flush();
+  users.ref(0).evict();
+  const ContainerStats before = heap.stats().total;
+
+  PauseGate answered("fetch.answered");
+  const std::jthread ahead([&] { users.prefetch(std::array<std::uint64_t, 1>{0}); });
+  answered.wait_until_reached();
+  EXPECT_EQ(users.get(0), 7U);
+  answered.release();
+  EXPECT_TRUE(eventually([&] { return heap.stats().total.prefetches == before.prefetches + 1; }));
+  const ContainerStats after = heap.stats().total;
+  EXPECT_EQ(after.misses, before.misses + 1);
+  EXPECT_GT(after.demand_misses.count(), before.demand_misses.count());
 }
 
 TEST_F(ServingTest, AKeyThatIsKnownToBeAbsentIsNoMiss) {
