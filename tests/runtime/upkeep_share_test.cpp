@@ -55,5 +55,14 @@ TEST_F(UpkeepShareTest, NoTurnsUpkeepIsLong) {
   EXPECT_EQ(take_turn(1us, kFullPressure, /*is_idle=*/true), 5us);
 }
 
+// A thread that polls several heaps gives each the time at which its round began.
+TEST_F(UpkeepShareTest, AThreadThatLosesItsCoreBetweenTwoHeapsKeepsItsShare) {
+  const Turn round{.now = now};
+  ASSERT_TRUE(share.begin(round, role, kFullPressure));
+  share.goes_on(round, role, kFullPressure, now += 20ms);
+  share.begin(round, role, kFullPressure);
+  EXPECT_NEAR(share_of_time(250us, 6), 0.5, 0.06);
+}
+
 }  // namespace
 }  // namespace farheap::runtime

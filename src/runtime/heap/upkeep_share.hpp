@@ -23,8 +23,9 @@ class UpkeepShare {
 
   /// Call it once in each turn. True if the thread should take a step.
   bool begin(const Turn& turn, Role role, Pressure pressure) {
-    const Duration took =
-        std::min(turn.now - std::exchange(ended_at_, turn.now), kLongestRest + (2 * usual_turn_));
+    // The heaps of one round share its time, which the upkeep of an earlier one may have passed.
+    const Duration took = std::clamp(turn.now - std::exchange(ended_at_, turn.now),
+                                     Duration::zero(), kLongestRest + (2 * usual_turn_));
     if (turn.is_idle) return true;
     usual_turn_ += (took - usual_turn_) / kTurnsInUsual;
     // Its queries are late already, if anyone's are.
