@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <map>
@@ -154,11 +155,16 @@ TEST(Shares, GiveAKeeperWithAServerOnlyKeysThatItHasWhateverThePoolsShape) {
   EXPECT_GT(seated, 1000);
 }
 
+std::size_t servers_for(const ServerDeal& deal, std::size_t keepers) {
+  const std::vector<std::size_t> ranks = deal.ranks_for(keepers);
+  return std::set(ranks.begin(), ranks.end()).size();
+}
+
 TEST(ServerDeal, SpreadsReadsOnlyForKeepersBeyondTheHeapsWidth) {
   const ServerDeal deal(routes_of_width(4, 4));
-  EXPECT_EQ(deal.servers_for(4), 0U);
-  EXPECT_EQ(deal.servers_for(7), 7U);
-  EXPECT_EQ(deal.servers_for(16), 8U);
+  EXPECT_EQ(servers_for(deal, 4), 0U);
+  EXPECT_EQ(servers_for(deal, 7), 7U);
+  EXPECT_EQ(servers_for(deal, 16), 8U);
   EXPECT_EQ(deal.of_keeper(10, 16).server, 3U);
   EXPECT_EQ(deal.of_keeper(10, 16).turn, 1U);
 }
@@ -170,8 +176,59 @@ TEST(ServerDeal, StillHasAServerForEachOfSevenKeepersOnceOneOfEightHasFailed) {
       if (route.servers[0] == failed) std::swap(route.servers[0], route.servers[1]);
       if (route.servers[1] == failed) route.count = 1;
     }
-    EXPECT_EQ(ServerDeal(routes).servers_for(7), 7U) << failed;
+    EXPECT_EQ(servers_for(ServerDeal(routes), 7), 7U) << failed;
   }
+}
+
+struct Copies {
+  std::uint32_t shards = 0;
+  client::ShardRoute route;
+};
+
+client::ReadRoutes routes_of(std::initializer_list<Copies> layout) {
+  client::ReadRoutes routes;
+  for (std::uint32_t server = 0; server < 7; ++server) routes.servers.push_back({server + 1});
+  for (const auto& [shards, route] : layout)
+    routes.shards.insert(routes.shards.end(), shards, route);
+  return routes;
+}
+
+// One of eight servers has restarted and has few copies yet, and another has been given up.
+TEST(ServerDeal, GivesAKeeperAServerThatHoldsNearlyAnEvenShare) {
+  const client::ReadRoutes routes = routes_of({{7, {2, {0, 2}}},
+                                               {6, {2, {0, 3}}},
+                                               {5, {2, {0, 4}}},
+                                               {4, {2, {0, 6}}},
+                                               {4, {2, {1, 2}}},
+                                               {7, {2, {1, 3}}},
+                                               {6, {2, {1, 5}}},
+                                               {5, {2, {1, 6}}},
+                                               {6, {2, {2, 4}}},
+                                               {5, {2, {2, 5}}},
+                                               {5, {2, {3, 4}}},
+                                               {4, {2, {3, 5}}}});
+  EXPECT_EQ(servers_for(ServerDeal(routes), 7), 7U);
+}
+
+TEST(ServerDeal, LeavesOutAServerThatHoldsLittleThoughItHasAShardsOnlyCopy) {
+  const client::ReadRoutes routes = routes_of({{7, {2, {0, 3}}},
+                                               {7, {2, {0, 4}}},
+                                               {7, {2, {0, 5}}},
+                                               {7, {2, {1, 3}}},
+                                               {7, {2, {1, 4}}},
+                                               {7, {2, {1, 5}}},
+                                               {7, {2, {2, 3}}},
+                                               {6, {2, {2, 4}}},
+                                               {6, {2, {2, 5}}},
+                                               {2, {2, {2, 6}}},
+                                               {1, {1, {6}}}});
+  const ServerDeal deal(routes);
+  EXPECT_EQ(servers_for(deal, 7), 6U);
+  for (std::size_t keeper = 0; keeper < 7; ++keeper)
+    EXPECT_NE(deal.of_keeper(keeper, 7).server, 7U);
+  const std::vector<int> percents = percents_for(routes, 8, std::vector(7, Shares::kFullWeight));
+  EXPECT_GE(std::ranges::min(percents), 10);
+  EXPECT_LE(std::ranges::max(percents), 18);
 }
 
 TEST(Roster, AKeeperHasLessWeightWhileItsTurnsAreLongerThanOthers) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <chrono>
+#include <numeric>
 
 namespace farheap::runtime {
 
@@ -28,13 +29,13 @@ void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights) {
   const std::size_t keepers = weights.size();
   if (revision != revision_ || keepers != weights_.size()) {
     servers_ = deal.servers();
-    used_servers_ = servers_->servers_for(keepers);
-    const std::size_t rows = used_servers_ != 0 ? servers_->pairs().size() : deal.partitions();
+    ranks_ = servers_->ranks_for(keepers);
+    const std::size_t rows = ranks_.empty() ? deal.partitions() : servers_->pairs().size();
     places_ = std::bit_floor(std::max(kLeastPlaces, kPlacesPerKeeper * keepers / rows));
     by_place_.resize(rows * places_);
     first_places_.resize(deal.shards());
     for (protocol::ShardIndex shard = 0; shard < first_places_.size(); ++shard) {
-      const std::size_t row = used_servers_ != 0 ? servers_->pair_of(shard) : deal.of_shard(shard);
+      const std::size_t row = ranks_.empty() ? deal.of_shard(shard) : servers_->pair_of(shard);
       first_places_[shard] = static_cast<std::uint32_t>(row * places_);
     }
   }
@@ -44,14 +45,15 @@ void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights) {
   std::array<std::uint8_t, kMostPartitions> room{};
   const auto keepers_of = [&](std::array<std::size_t, 2> ranks) {
     std::size_t count = 0;
-    for (std::size_t keeper = 0, rank = 0; keeper < keepers; ++keeper) {
-      if (ranks[0] == ServerDeal::kNoRank || ranks[0] == rank || ranks[1] == rank)
+    for (std::size_t keeper = 0; keeper < ranks_.size(); ++keeper) {
+      if (ranks[0] == ranks_[keeper] || ranks[1] == ranks_[keeper])
         room[count++] = static_cast<std::uint8_t>(keeper);
-      if (++rank == used_servers_) rank = 0;
     }
-    return std::span(room).first(count);
+    // What no keeper's server has is divided among them all.
+    if (count == 0) std::iota(room.begin(), room.end(), std::uint8_t{0});
+    return std::span(room).first(count != 0 ? count : keepers);
   };
-  if (used_servers_ == 0) return cut(by_place_, keepers_of({ServerDeal::kNoRank}));
+  if (ranks_.empty()) return cut(by_place_, keepers_of({}));
   for (std::span places = by_place_; const ServerDeal::Pair& pair : servers_->pairs()) {
     cut(places.first(places_), keepers_of(pair.ranks));
     places = places.subspan(places_);

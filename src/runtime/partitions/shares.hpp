@@ -50,7 +50,7 @@ class Shares {
   std::vector<Weight> weights_;
   std::uint64_t revision_ = 0;
   std::shared_ptr<const ServerDeal> servers_;
-  std::size_t used_servers_ = 0;
+  std::vector<std::size_t> ranks_;  // Of the keepers' servers, if they have any.
 };
 
 }  // namespace farheap::runtime
