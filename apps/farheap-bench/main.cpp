@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdio>
 #include <exception>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
 #include "harness/scenario.hpp"
+#include "job/warm_up.hpp"
 
 namespace farheap::bench {
 namespace {
@@ -53,6 +55,10 @@ class AddOption {
 int run(int argc, char** argv) {
   CLI::App app("Benchmarks for farheap. Each starts its own pool and prints JSON last.");
   app.require_subcommand(0, 1);
+  const Flags::Flag warm_up{
+      "--longest-warm-up", &longest_warm_up(),
+      "For tests: cuts the warm-up of local memory short, and spoils figures"};
+  std::visit(AddOption(app, warm_up), warm_up.target);
   std::ranges::sort(scenarios(), {},
                     [](const ScenarioEntry& entry) { return std::string_view(entry.name); });
   for (const ScenarioEntry& entry : scenarios()) {
@@ -72,7 +78,10 @@ int run(int argc, char** argv) {
   if (chosen == scenarios().end()) throw InvalidArgument("name a scenario; --help lists them");
   const Report report = Report().set("scenario", chosen->name).merge(chosen->scenario->run());
   fmt::print("{}\n", report.json());
-  return report.number("wrong") == 0 ? 0 : 1;
+  if (report.number("wrong") == 0) return 0;
+  (void)std::fflush(stdout);
+  note(fmt::format("farheap-bench: {} wrong answers", report.number("wrong")));
+  return 1;
 }
 
 }  // namespace

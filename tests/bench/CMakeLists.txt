@@ -15,7 +15,8 @@ function(farheap_bench_test name)
   list(LENGTH earlier index)
   math(EXPR share "${index} % ${shares}")
   add_test(NAME Bench.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/on_share_of_cpus.py ${share}
-                                      ${shares} $<TARGET_FILE:farheap-bench> ${ARGN})
+                                      ${shares} $<TARGET_FILE:farheap-bench> --longest-warm-up 3s
+                                      ${ARGN})
   set_tests_properties(Bench.${name} PROPERTIES TIMEOUT 600 RESOURCE_LOCK cpus_${share} COST 100)
 endfunction()
 

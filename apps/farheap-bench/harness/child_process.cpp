@@ -111,7 +111,8 @@ Report ChildProcess::run(const std::vector<std::string>& environment, const Answ
                             WTERMSIG(status) == SIGKILL ? ", probably over its memory cap" : ""));
   }
   if (!message || status != 0) {
-    throw Error(fmt::format("the measured process exited with code {}", WEXITSTATUS(status)));
+    throw ProcessExited(
+        fmt::format("the measured process exited with code {}", WEXITSTATUS(status)));
   }
   return Report::parse(message->text);
 }

@@ -14,9 +14,16 @@
 #include <vector>
 
 #include "base/file_descriptor.hpp"
+#include "farheap/errors.hpp"
 #include "harness/report.hpp"
 
 namespace farheap::bench {
+
+/// The child ended by itself with no result, as it does after a sanitizer's report.
+class ProcessExited : public Error {
+ public:
+  using Error::Error;
+};
 
 /// The child's side. Thread-safe, one request at a time.
 class Parent {

@@ -129,6 +129,8 @@ Report Rig::run(const Experiment& experiment) const {
     return report;
   } catch (const InvalidArgument&) {
     throw;  // The pool's logs have nothing to add.
+  } catch (const ProcessExited&) {
+    throw;  // They would bury its last words.
   } catch (const Error&) {
     note(pool.log_tails(NodeKind::kCoordinator) + pool.log_tails(NodeKind::kServer));
     throw;

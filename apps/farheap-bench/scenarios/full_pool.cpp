@@ -2,7 +2,9 @@
 // overwrites, and another flushes. It runs once with nothing freed, and once with a trickle of
 // frees.
 #include <atomic>
+#include <numeric>
 #include <thread>
+#include <vector>
 
 #include "farheap/farheap.hpp"
 #include "harness/histogram.hpp"
@@ -29,8 +31,12 @@ class SizedValues {
   std::uint64_t keys() const { return sizes_.size(); }
   std::uint64_t wrong() const { return wrong_; }
 
-  void check(std::uint64_t key) {
-    if (map_.get(key).value_or("") != value(key, sizes_[key])) ++wrong_;
+  void check_all() {
+    std::vector<std::uint64_t> all(keys());
+    std::iota(all.begin(), all.end(), 0);
+    map_.for_each_ready(all, [this](std::size_t key) {
+      if (map_.get(key).value_or("") != value(key, sizes_[key])) ++wrong_;
+    });
   }
   /// False if the pool refused.
   bool grow(std::uint64_t key, std::size_t more_bytes) {
@@ -81,7 +87,7 @@ class FullPool : public Scenario {
     SizedValues values(heap);
     const Report still = press(heap, values, false);
     const Report freeing = press(heap, values, true);
-    for (std::uint64_t key = 0; key < values.keys(); ++key) values.check(key);
+    values.check_all();
     return Report().set("wrong", values.wrong()).set("still", still).set("freeing", freeing);
   }
 

@@ -57,7 +57,7 @@ class Features : public Scenario {
   }
 
   Report measure(std::uint64_t budget_bytes) const {
-    Sheet sheet(budget_bytes, allowed_cpus());
+    Sheet sheet(budget_bytes, allowed_cpus(), scale_);
     for (const std::string& name : items_of(groups_)) {
       for (const std::string& size : items_of(sizes_)) {
         group_named(name)(sheet, subject_for(parse_bytes(size), 1));

@@ -18,8 +18,8 @@ double ns_each(std::size_t count, const std::function<void()>& work) {
 
 }  // namespace
 
-Sheet::Sheet(std::uint64_t budget_bytes, Cpus cpus)
-    : cpus_(std::move(cpus)), floor_(TransportFloor::measure(cpus_)) {
+Sheet::Sheet(std::uint64_t budget_bytes, Cpus cpus, double scale)
+    : cpus_(std::move(cpus)), scale_(scale), floor_(TransportFloor::measure(cpus_)) {
   options_.runtime = Runtime({budget_bytes});
   // The first use of memory is slow, and would be charged to whichever operation came first.
   heap_ = Heap::open("features", options_);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -39,7 +40,8 @@ struct Subject {
 
 class Sheet {
  public:
-  Sheet(std::uint64_t budget_bytes, Cpus cpus);
+  /// A `scale` below 1 shortens the repeats, as it does the subjects.
+  Sheet(std::uint64_t budget_bytes, Cpus cpus, double scale);
 
   /// Starts on an empty heap.
   void begin(Subject subject);
@@ -58,7 +60,7 @@ class Sheet {
   template <class Far, class Standard>
   void repeated(std::string_view operation, Far far, Standard standard) {
     const std::size_t passes = std::max<std::size_t>(
-        std::min(kSteadyCalls, kSteadyBytes / subject_.object_bytes) / subject_.objects, 1);
+        scaled(std::min(kSteadyCalls, kSteadyBytes / subject_.object_bytes)) / subject_.objects, 1);
     add(operation, "resident", time(scattered(far), passes), subject_.counterpart,
         time(scattered(standard), passes));
   }
@@ -68,7 +70,8 @@ class Sheet {
     constexpr std::size_t kFew = 16;
     if (subject_.objects < kFew || subject_.object_bytes > kMaxChunkBytes) return;
     const auto ns = [&](auto call) {
-      return time([call](std::size_t i) { call(i % kFew); }, 1, kSteadyCalls * subject_.threads);
+      return time([call](std::size_t i) { call(i % kFew); }, 1,
+                  scaled(kSteadyCalls) * subject_.threads);
     };
     add(operation, "cached", ns(far), subject_.counterpart, ns(standard));
   }
@@ -111,6 +114,9 @@ class Sheet {
   static constexpr std::size_t kSteadyBytes = std::size_t{128} << 20;
   static constexpr std::size_t kRemoteCalls = 2000;
 
+  std::size_t scaled(std::size_t calls) const {
+    return static_cast<std::size_t>(std::ceil(std::min(scale_, 1.0) * static_cast<double>(calls)));
+  }
   template <class Operation>
   auto scattered(Operation operation) const {
     return [operation, order = order_.data()](std::size_t i) { operation(order[i]); };
@@ -130,6 +136,7 @@ class Sheet {
            double beside_ns);
 
   Cpus cpus_;
+  double scale_;
   TransportFloor floor_;
   HeapOptions options_;
   std::optional<Heap> heap_;

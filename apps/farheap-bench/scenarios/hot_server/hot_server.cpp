@@ -150,6 +150,9 @@ class HotServer : public Scenario {
         .control_cpus = plan_.control,
         .coordinator_flags = {"--read-width=1", fmt::format("--rebalance={}", rebalance_),
                               fmt::format("--shards={}", shards_)}};
+    // New heaps then prefer each server in turn. Otherwise all may follow one late report of load.
+    if (load_.moves != 0 && !rebalance_)
+      options.coordinator_flags.emplace_back("--scatter-width=1");
     FaultFile faults;
     if (!fault_rules_.empty()) faults.attach(options);
     cluster::LocalCluster pool(std::move(options));

@@ -7,6 +7,7 @@
 #include "farheap/errors.hpp"
 #include "harness/scenario.hpp"
 #include "job/ram_store.hpp"
+#include "job/warm_up.hpp"
 #include "scenarios/main_job/stores.hpp"
 
 namespace farheap::bench {
@@ -102,7 +103,8 @@ class MainJob : public Scenario {
            options_.value_bytes == usual.value_bytes &&
            rig.cpus().process.size() == usual.rig.cores &&
            rig.cpus().process != rig.cpus().servers && rig.cpus().servers.size() == rig.servers &&
-           options_.seconds >= usual.seconds && options_.turnovers >= 1 && !options_.skip_check;
+           options_.seconds >= usual.seconds && options_.turnovers >= 1 &&
+           longest_warm_up() == Duration::zero() && !options_.skip_check;
   }
 
   MainJobOptions options_;
