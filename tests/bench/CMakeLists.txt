@@ -58,7 +58,10 @@ farheap_bench_test(Redeploy redeploy --cap 128MiB --data 24MiB --cores 2 --serve
 farheap_bench_test(Churn churn ${small} --servers 3 --seconds 1 --rate 2e4)
 farheap_bench_test(MissRatio miss-ratio --budget 8MiB --data 16MiB --accesses 1e5
                    --workloads shifting,drifting)
-farheap_bench_test(Features features --sizes 8,64KiB --threads 2 --scale 0.01 --servers 2)
+set(features features --sizes 8,64KiB --threads 2 --scale 0.01 --servers 2)
+farheap_bench_test(FeaturesOfPointers ${features} --groups pointers,heap)
+farheap_bench_test(FeaturesOfMaps ${features} --groups maps,cache)
+farheap_bench_test(FeaturesOfSequences ${features} --groups sequences)
 farheap_bench_test(HotServer hot-server --clients 40 --rate 4000 --workers 2 --second-workers 1
                    --cores 1 --background-cores 1 --light --heavy 2 --data 8MiB --warm-up 0.2
                    --seconds 1)
