@@ -15,6 +15,15 @@ server answers a greeting with no token with kFenced (inferred), and SessionCont
 takes one server's word for the removal.
 In the control the new server is of 0.7.
 
-**Fix.** None yet.
+**Fix.** Only 0.7 must run beside this release, so the handshake refuses any peer that states no release, or an earlier one. That one rule replaces
+the translator of control messages, the checks in `publish` and in an opening, the recognition of 0.5's leaders and servers, and five tests of a peer's release.
+Teaching placement about old servers was not tried: it would have been a seventh place that knows of 0.6.
 
-**Test.** `tests/known_bugs/one-server-of-0.6-tells-readers-their-version-was-removed`, which is expected to fail.
+A node refuses with TLS's alert for an unknown protocol. An old peer cannot be taught new words, and it already explains that alert as a difference of releases.
+The format of an allowance on a disk was the translator's, and now stands in `server/disk/stored_allowance.cpp` with the same bytes.
+
+**Test.** `OpenSslPeer.ThatStatesNoReleaseIsRefusedWithAnAlertThatItCanExplain`. `tests/upgrade/in-steps` shows both ends' errors on real nodes and programs of an old release.
+The script of this case is gone, since its server can no longer join.
+
+**Cost.** Programs of 0.4 to 0.6, which a pool of 0.7 served, must be rebuilt before the pool is upgraded. `farheap status` no longer lists an old server as refused:
+its coordinator's log and its own say so. About 1,300 lines went, with their tests.

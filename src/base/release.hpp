@@ -15,12 +15,12 @@ constexpr Release make_release(std::uint32_t major, std::uint32_t minor, std::ui
   return Release{(major << 16) | (minor << 8) | patch};
 }
 
-/// The last release that did not state its number.
-inline constexpr Release kRelease06 = make_release(0, 6, 0);
 inline constexpr Release kRelease07 = make_release(0, 7, 0);
 inline constexpr Release kRelease08 = make_release(0, 8, 0);
 /// The same as the project's version in CMakeLists.txt.
 inline constexpr Release kThisRelease = kRelease08;
+/// Every handshake with an earlier one fails.
+inline constexpr Release kOldestPeerRelease = kRelease07;
 
 inline std::string format_release(Release release) {
   const auto number = static_cast<std::uint32_t>(release);

@@ -58,19 +58,8 @@ protocol::Ownership CoordinatorLink::ownership() const {
 
 std::exception_ptr CoordinatorLink::unavailable(const std::string& what) const {
   if (!accepted_ && refusal_) return refusal_;
-  std::string cause = trouble_;
-  const std::string& old = is_ignored_as_a_reader() ? addresses_[address_] : ignorer_;
-  if (!old.empty()) {
-    cause += "; the coordinator at " + old +
-             " is of release 0.6, which serves no readers when it leads: upgrade it";
-  }
   return make_error<Unavailable>(what + " within " + format_duration(context_.timeout) + ": " +
-                                 cause);
-}
-
-bool CoordinatorLink::is_ignored_as_a_reader() const {
-  return context_.only_reads && link_ != 0 && context_.io.received_bytes(link_) != 0 &&
-         context_.io.peer_release(link_) < kRelease07;
+                                 trouble_);
 }
 
 void CoordinatorLink::on_frame(std::string_view frame) {
@@ -94,8 +83,6 @@ void CoordinatorLink::on_frame(std::string_view frame) {
   } else if (std::holds_alternative<protocol::HandoverNotice>(*message)) {
     leader_heard_at_ = context_.now;
     heed_handover_notice();
-  } else if (std::holds_alternative<protocol::PeerIsTooOld>(*message)) {
-    leave_old_leader();
   }
 }
 
@@ -103,12 +90,6 @@ void CoordinatorLink::heed_handover_notice() {
   if (!context_.hands_over) return;
   context_.handover_requested = true;
   context_.send(link_, protocol::encode_control(protocol::HandingOver{.owner = ownership()}));
-}
-
-void CoordinatorLink::leave_old_leader() {
-  std::string trouble = std::string("the pool's leader ") + protocol::PeerIsTooOld::kAdvice;
-  if (context_.record.heap == 0) context_.fail(make_error<InvalidArgument>(trouble));
-  move_on(std::move(trouble));
 }
 
 void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
@@ -120,8 +101,6 @@ void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
   }
   failures_ = 0;
   timeouts_ = 0;
-  ignorer_.clear();
-  leaders_release_ = reply.release;
   if (reply.verdict == Verdict::kRetry && reply.request != heartbeat_) trouble_ = reply.message;
   if (reply.verdict == Verdict::kRetry && found->second.insistent) {
     found->second.sent = false;
@@ -138,7 +117,6 @@ void CoordinatorLink::on_reply(const protocol::HeapReply& reply) {
 void CoordinatorLink::on_end(const LinkEnd& end) {
   context_.heed(end);
   if (end.refused() && !accepted_) note_refusal(end);
-  if (context_.only_reads && end.is_of_0_6) ignorer_ = addresses_[address_];
   move_on(end.message);
 }
 
@@ -221,14 +199,13 @@ void CoordinatorLink::advance() {
   });
   if (overdue) {
     ++timeouts_;
-    if (is_ignored_as_a_reader()) ignorer_ = addresses_[address_];
     if (context_.record.heap != 0 && !context_.only_reads)
       context_.send(link_, protocol::encode_control(protocol::Farewell{.owner = ownership()}));
     move_on("the coordinator at " + addresses_[address_] + " does not answer");
   }
   if (link_ == 0) {
     if (pending_.empty() || !context_.due(dial_at())) return;
-    link_ = context_.dial_coordinator(addresses_[address_]);
+    link_ = context_.dial(addresses_[address_]);
     heard_at_ = context_.now;
   }
   for (auto& [id, pending] : pending_) {

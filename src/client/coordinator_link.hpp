@@ -39,8 +39,6 @@ class CoordinatorLink {
     submit(std::move(request), std::move(on_reply), /*is_insistent=*/false);
   }
 
-  /// As of the last answer.
-  Release leaders_release() const { return leaders_release_; }
   protocol::Ownership ownership() const;
   /// The error for a request that timed out. It says why the last attempt got nowhere.
   std::exception_ptr unavailable(const std::string& what) const;
@@ -83,9 +81,6 @@ class CoordinatorLink {
   void on_reply(const protocol::HeapReply& reply);
   void note_refusal(const LinkEnd& end);
   void heed_handover_notice();
-  void leave_old_leader();
-  /// A coordinator of 0.6 is sent none of a reader's requests, even to say that it is a standby.
-  bool is_ignored_as_a_reader() const;
   void watch_if_needed();
   void beat_if_idle();
   /// Nothing waits but a heartbeat, so there is no hurry.
@@ -106,8 +101,6 @@ class CoordinatorLink {
   unsigned failures_ = 0;  // Since a leader last answered, as is the next.
   unsigned timeouts_ = 0;
   std::string trouble_;
-  std::string ignorer_;  // The last such coordinator, since a leader last answered.
-  Release leaders_release_ = kThisRelease;
 
   // Until a coordinator has accepted this client, a refusal may be the fault of either.
   bool accepted_ = false;

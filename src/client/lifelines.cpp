@@ -13,7 +13,7 @@ namespace {
 /// One may be lost with its server just as the owner ends.
 constexpr int kLifelinesWanted = 2;
 constexpr Duration kLifelineRedialPause = std::chrono::milliseconds(100);
-/// For a leader of 0.6, which does not store what it is told.
+/// For a leader that could not store what it was told.
 constexpr Duration kTellAgainAfter = std::chrono::seconds(5);
 
 }  // namespace
@@ -97,12 +97,11 @@ void Lifelines::advance() {
 }
 
 void Lifelines::tell_leader() {
-  if (is_telling_ || link_to_old_leader_ == coordinator_.link() || !context_.due(tell_at_)) return;
+  if (is_telling_ || !context_.due(tell_at_)) return;
   is_telling_ = true;
   coordinator_.insist(protocol::Watch{.owner = coordinator_.ownership(), .has_lifeline = true},
-                      [this](const protocol::HeapReply& reply) {
+                      [this](const protocol::HeapReply& /*reply*/) {
                         is_telling_ = false;
-                        if (reply.release < kRelease07) link_to_old_leader_ = coordinator_.link();
                         has_told_ = true;
                         if (!protocol::has_lifeline(context_.record))
                           tell_at_ = context_.now + kTellAgainAfter;

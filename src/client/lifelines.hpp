@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string_view>
 
 #include "client/coordinator_link.hpp"
@@ -45,7 +44,6 @@ class Lifelines {
   CoordinatorLink& coordinator_;
   const ServerLinks& links_;
   std::map<protocol::ServerId, Lifeline> by_server_;
-  std::optional<LinkId> link_to_old_leader_;  // One of 0.6 records no lifeline, so it is told once.
   bool is_telling_ = false;
   bool has_told_ = false;
   Instant tell_at_;

@@ -39,7 +39,6 @@ LinkEnd to_link_end(const transport::CloseReason& reason) {
   using Kind = transport::CloseReason::Kind;
   LinkEnd end{.message = reason.message};
   if (reason.kind == Kind::kWrongKey) end.kind = LinkEnd::Kind::kWrongKey;
-  end.is_of_0_6 = reason.message.ends_with(transport::kKnowsNoReadOnlyKeys);
   if (reason.message.ends_with(kOutOfDescriptorsHint)) end.kind = LinkEnd::Kind::kNoDescriptor;
   if (reason.kind == Kind::kWrongVersion || reason.kind == Kind::kMalformed) {
     end.kind = LinkEnd::Kind::kIncompatible;

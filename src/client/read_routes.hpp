@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/release.hpp"
 #include "protocol/object.hpp"
 #include "transport/channel.hpp"
 #include "transport/endpoint.hpp"
@@ -20,7 +19,6 @@ struct ReadChannel {
   /// A channel appears in successive routes for as long as its connection lasts, and never again
   /// once it has been left out. Keep one DatagramClient for each `keys.id`, or nonces would repeat.
   transport::ChannelKeys keys;
-  Release release = kThisRelease;  // The server's.
 };
 
 struct ReadServer {

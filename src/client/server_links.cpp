@@ -162,14 +162,10 @@ void ServerLinks::probe(ServerId server) {
   if (found != peers_.end() && !owes(found->second)) ping(server, found->second);
 }
 
-bool ServerLinks::takes_urgent_pings(const Peer& peer) const {
-  return protocol::has_disk(peer.server) && context_.io.peer_release(peer.link) >= kRelease07;
-}
-
 void ServerLinks::ping(ServerId server, Peer& peer) {
   if (std::exchange(peer.pinged, true)) return;
   protocol::DataRequest::Body body = protocol::Ping{};
-  if (takes_urgent_pings(peer)) body = protocol::UrgentPing{};
+  if (protocol::has_disk(peer.server)) body = protocol::UrgentPing{};
   request(server, std::move(body), [&peer](const auto*) { peer.pinged = false; });
 }
 
@@ -201,7 +197,7 @@ void ServerLinks::seek_life(ServerId server, Peer& peer) {
                                   [](const auto& one) { return one.second.in_turn; })) {
     // Behind any other request, a ping would only add to the work of a server that is late.
     ping(server, peer);
-  } else if (!peer.pinged && takes_urgent_pings(peer)) {
+  } else if (!peer.pinged && protocol::has_disk(peer.server)) {
     // But this one may be idle, with its answers held until a sync ends.
     ping(server, peer);
     peer.pending.at(last_request_).only_shows_life = true;

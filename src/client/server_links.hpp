@@ -146,7 +146,6 @@ class ServerLinks {
   void on_greeted(Peer& peer, const protocol::DataReply::Body& reply);
   void back_off(Peer& peer) const;
   void disconnect(Peer& peer);
-  bool takes_urgent_pings(const Peer& peer) const;
   void ping(protocol::ServerId server, Peer& peer);
   bool is_taking_a_request(Peer& peer) const;
   void seek_life(protocol::ServerId server, Peer& peer);

@@ -54,11 +54,6 @@ struct SessionContext {
     return last_link;
   }
 
-  LinkId dial_coordinator(const std::string& address) {
-    io.dial_coordinator(++last_link, address);
-    return last_link;
-  }
-
   void send(LinkId link, std::string frame) {
     const auto bytes = transport::SharedBytes::from(std::move(frame));
     io.send(link, {&bytes, 1});

@@ -5,7 +5,7 @@
 
 #include "client/pool_access.hpp"
 #include "farheap/errors.hpp"
-#include "protocol/control_codec.hpp"
+#include "protocol/control.hpp"
 #include "protocol/owner_lifeline.hpp"
 #include "protocol/returned_copy.hpp"
 #include "protocol/safety_rules.hpp"
@@ -115,13 +115,6 @@ void SessionDriver::connect(LinkId link, const std::string& address,
   }
 }
 
-void SessionDriver::dial_coordinator(LinkId link, const std::string& address) {
-  dial(link, address);
-  if (const auto found = links_.find(link); found != links_.end()) {
-    found->second.connection->translate_with(protocol::ControlTranslator());
-  }
-}
-
 void SessionDriver::send(LinkId link, std::span<const transport::SharedBytes> parts) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
@@ -169,8 +162,7 @@ void SessionDriver::publish(const RouteTable& table) {
     if (link.channels.empty()) {
       for (const protocol::ChannelOffer& offer : server.channels) {
         link.channels.push_back({link.connection->peer().with_port(offer.port),
-                                 transport::ChannelKeys::derive(*link.connection, offer.id),
-                                 link.connection->peer_release()});
+                                 transport::ChannelKeys::derive(*link.connection, offer.id)});
       }
     }
     routes.servers.push_back({server.id, link.channels});

@@ -44,7 +44,6 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   SessionStats stats() const;
 
   void dial(LinkId link, const std::string& address) override;
-  void dial_coordinator(LinkId link, const std::string& address) override;
   void dial_lifeline(LinkId link, const std::string& address) override;
   void send(LinkId link, std::span<const transport::SharedBytes> parts) override;
   std::uint64_t received_bytes(LinkId link) const override;

@@ -23,7 +23,6 @@ struct LinkEnd {
   enum class Kind : std::uint8_t { kBroken, kWrongKey, kIncompatible, kNoDescriptor };
   Kind kind = Kind::kBroken;
   std::string message;
-  bool is_of_0_6 = false;  // The peer has refused a read-only key for that reason.
 
   /// The peer has another key, or another protocol.
   bool refused() const { return kind == Kind::kWrongKey || kind == Kind::kIncompatible; }
@@ -54,8 +53,6 @@ class SessionIo {
 
   /// Frames may be sent at once.
   virtual void dial(LinkId link, const std::string& address) = 0;
-  /// The same, for a link whose frames must be translated if the coordinator is of another release.
-  virtual void dial_coordinator(LinkId link, const std::string& address) { dial(link, address); }
   /// The same with the segment size of protocol/owner_lifeline.hpp.
   virtual void dial_lifeline(LinkId link, const std::string& address) { dial(link, address); }
   /// Sends the concatenation of `parts` as one frame.

@@ -45,9 +45,6 @@ void SessionCore::publish_when_saved() {
   const std::string what = "cannot publish heap '" + context_.record.name + "'";
   if (context_.failure) {
     publication_error_ = context_.failure;
-  } else if (coordinator_.leaders_release() < kRelease07) {
-    publication_error_ = make_error<InvalidArgument>(
-        what + ": the pool's leader is of release 0.6; upgrade every node first");
   } else if (is_known_to_be_saved()) {
     return ask_to_publish();
   } else if (context_.has_passed(close_deadline_)) {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
-#include "protocol/control_codec.hpp"
+#include "protocol/control.hpp"
 #include "protocol/unfinished_name.hpp"
 #include "transport/connection.hpp"
 
@@ -49,7 +49,6 @@ class Asker {
           loop_, address_, secret_,
           {.on_frame = [this](std::string_view frame) { answered(frame); },
            .on_close = [this](const CloseReason& reason) { closed(reason); }});
-      connection_->translate_with(protocol::ControlTranslator());
     }
     connection_->send(request_);
   }

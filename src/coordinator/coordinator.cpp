@@ -194,10 +194,6 @@ bool Coordinator::join(LinkId id, Link& link) {
   const auto* roll = opening.size() > 1 ? std::get_if<protocol::Roll>(&opening[1]) : nullptr;
   const std::size_t beat_at = roll != nullptr ? 2 : 1;
   if (opening.size() <= beat_at) return false;
-  if (std::holds_alternative<protocol::PeerIsTooOld>(opening[beat_at])) {
-    refuse(id, named, {fmt::format("it {}", protocol::PeerIsTooOld::kAdvice)});
-    return false;
-  }
   const auto* beat = std::get_if<protocol::Heartbeat>(&opening[beat_at]);
   if (beat == nullptr) {
     close(id);

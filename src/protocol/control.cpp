@@ -1,6 +1,5 @@
 #include "protocol/control.hpp"
 
-#include "protocol/control_codec.hpp"
 #include "protocol/numbered_codec.hpp"
 
 namespace farheap::protocol {
@@ -19,7 +18,7 @@ bool is_leaders_order(const ControlMessage& message) {
 std::string encode_control(const ControlMessage& message) { return encode_numbered(message); }
 
 std::optional<ControlMessage> decode_control(std::string_view frame) {
-  return ControlDecoder().decode(frame);
+  return decode_numbered<ControlMessage>(frame);
 }
 
 }  // namespace farheap::protocol

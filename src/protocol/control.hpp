@@ -18,21 +18,15 @@ struct UnknownMessage {
   FARHEAP_MESSAGE(kUnknownKind)
 };
 
-/// What a `ControlDecoder` makes of a frame which shows that its sender is older than 0.6.
-struct PeerIsTooOld {
-  static constexpr const char* kAdvice =
-      "is of release 0.5 or earlier; upgrade the pool to 0.6 first, and then to this release";
-
-  FARHEAP_MESSAGE(45)
-};
-
-using ControlMessage = std::variant<
-    Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap, Watch,
-    ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing, OperatorCall, OperatorReply,
-    Roll, ReportSlow, LoadReport, ReportBadPath, SetAside, SavedNothing, Briefing, WaiveCheck,
-    FindHeap, StillReading, NameHeap, TrafficReport, HandingOver, RefuseServer, RequestHandover,
-    HandoverNotice, RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, DiskProbe,
-    DiskProbeAnswer, PublishHeap, OpenPublished, RenewLease, PeerIsTooOld, UnknownMessage>;
+// Kind 45 is not to be used again.
+using ControlMessage =
+    std::variant<Join, Heartbeat, WantRecord, RecordUpdate, Allowance, WantDigest, Digest, OpenHeap,
+                 Watch, ReportUnreachable, ReportFull, CloseHeap, HeapReply, OwnerPing,
+                 OperatorCall, OperatorReply, Roll, ReportSlow, LoadReport, ReportBadPath, SetAside,
+                 SavedNothing, Briefing, WaiveCheck, FindHeap, StillReading, NameHeap,
+                 TrafficReport, HandingOver, RefuseServer, RequestHandover, HandoverNotice,
+                 RecallCredit, OwnerHeartbeat, Farewell, KeyUpdate, Nudge, DiskProbe,
+                 DiskProbeAnswer, PublishHeap, OpenPublished, RenewLease, UnknownMessage>;
 
 /// Whether a server takes it only from the leader that it follows. A deposed leader's orders can
 /// arrive late, and the new one would not know that it must repeat its own.
@@ -43,8 +37,7 @@ bool is_readers_request(const ControlMessage& message);
 
 std::string encode_control(const ControlMessage& message);
 
-/// Empty when the frame is malformed. It also reads what a coordinator of release 0.6 sends
-/// to a program or an operator. Nodes read their links with a `ControlDecoder`.
+/// Empty when the frame is malformed.
 std::optional<ControlMessage> decode_control(std::string_view frame);
 
 }  // namespace farheap::protocol

@@ -1,8 +1,6 @@
 // The mark in the IDs of the datagram channels of a server that may keep second copies on flash.
 //
 // A welcome has a fixed layout, so this is how a program learns not to spread reads to such a copy.
-// One of release 0.6 does not look, and stays right but may read from flash. A server of 0.6 has
-// the mark by chance on one channel in 65,536, which costs only that spreading.
 #pragma once
 
 #include <cstdint>

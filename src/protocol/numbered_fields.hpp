@@ -30,7 +30,6 @@
 
 namespace farheap::protocol {
 
-/// From here on, a frame's first byte has its top bit set, as none of release 0.6 has.
 inline constexpr std::uint32_t kFirstKind = 16;
 /// It stands for every kind that the reader lacks.
 inline constexpr std::uint32_t kUnknownKind = 2047;

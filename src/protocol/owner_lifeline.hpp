@@ -21,7 +21,7 @@ inline bool is_lifeline_segment(std::uint64_t bytes) {
   return bytes == kLifelineSegmentBytes || bytes == kLifelineSegmentBytes - kTimestampOptionBytes;
 }
 
-/// Answered by `Acknowledged`. A server of 0.6 answers `kDenied`.
+/// Answered by `Acknowledged`.
 inline Hello lifeline_greeting(ServerId server, const HeapRecord& record) {
   return {.server = server, .heap = record.heap, .owner_token = record.owner_token};
 }

@@ -36,11 +36,6 @@ template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
 template <class T>
 concept HasFields = requires(const T& value) { value.fields(); };
-/// Specialize it, with a static `fields_of(value)`, to list a struct's fields from outside.
-template <class T>
-struct OuterLayout {};
-template <class T>
-concept HasOuterLayout = requires(const T& value) { OuterLayout<T>::fields_of(value); };
 template <class T>
 concept HasOwnLayout = requires { &T::put_to; };
 
@@ -106,11 +101,6 @@ class WireWriter {
   template <HasFields T>
   void put(const T& message) {
     std::apply([&](const auto&... field) { (this->put(field), ...); }, message.fields());
-  }
-  template <HasOuterLayout T>
-  void put(const T& message) {
-    std::apply([&](const auto&... field) { (this->put(field), ...); },
-               OuterLayout<T>::fields_of(message));
   }
   template <HasOwnLayout T>
   void put(const T& value) {
@@ -195,11 +185,6 @@ class WireReader {
   template <HasFields T>
   [[nodiscard]] bool get(T& message) {
     return std::apply([&](auto&... field) { return (this->get(field) && ...); }, message.fields());
-  }
-  template <HasOuterLayout T>
-  [[nodiscard]] bool get(T& message) {
-    return std::apply([&](auto&... field) { return (this->get(field) && ...); },
-                      OuterLayout<T>::fields_of(message));
   }
   template <HasOwnLayout T>
   [[nodiscard]] bool get(T& value) {

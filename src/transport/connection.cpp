@@ -30,10 +30,6 @@ Connection::~Connection() { stream_->close(); }
 
 void Connection::set_handlers(Handlers handlers) { stream_->set_handlers(std::move(handlers)); }
 
-void Connection::translate_with(Translator translator) {
-  stream_->translate_with(std::move(translator));
-}
-
 void Connection::send(std::string frame) {
   const SharedBytes whole = SharedBytes::from(std::move(frame));
   stream_->send({&whole, 1});

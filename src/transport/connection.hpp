@@ -102,11 +102,6 @@ class Connection {
 
   void set_handlers(Handlers handlers);
 
-  /// Gives the frames to send in place of one, to a peer of that release.
-  using Translator = std::function<std::vector<std::string>(std::string frame, Release peer)>;
-  /// Before any send. Frames then wait for the handshake, and each goes through `translator`.
-  void translate_with(Translator translator);
-
   /// Queues one frame. Frames queued together share a system call, made before the loop sleeps.
   void send(std::string frame);
   /// Queues the concatenation of `parts` as one frame. They are held, not copied, until encrypted.
@@ -130,7 +125,7 @@ class Connection {
   void keep_its_key();
 
   bool is_open() const;
-  /// What the peer stated in the handshake, or else 0.6. The connection must have opened.
+  /// What the peer stated in the handshake. The connection must have opened.
   Release peer_release() const;
   /// The identity whose key the connecting end proved.
   const Identity& identity() const;

@@ -31,10 +31,6 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
-/// How the message ends when a node refuses a read-only key for its age.
-inline constexpr std::string_view kKnowsNoReadOnlyKeys =
-    "is of release 0.6, which knows no read-only keys: upgrade every node";
-
 /// 1 to 64 letters, digits, '.', '_' and '-'.
 bool is_valid_name(std::string_view name);
 

@@ -121,23 +121,6 @@ void Stream::set_handlers(Connection::Handlers handlers) {
 }
 
 void Stream::send(std::span<const SharedBytes> parts) {
-  if (translator_ == nullptr) return queue(parts);
-  if (closed() || failure_) return;
-  std::string& frame = untranslated_.emplace_back();
-  for (const SharedBytes& part : parts) frame += part.bytes;
-  if (opened_) translate();
-}
-
-void Stream::translate() {
-  for (std::string& frame : std::exchange(untranslated_, {})) {
-    for (std::string& translated : translator_(std::move(frame), tls_.peer_release())) {
-      const SharedBytes whole = SharedBytes::from(std::move(translated));
-      queue({&whole, 1});
-    }
-  }
-}
-
-void Stream::queue(std::span<const SharedBytes> parts) {
   if (closed() || failure_) return;
   std::size_t length = 0;
   for (const SharedBytes& part : parts) length += part.bytes.size();
@@ -266,7 +249,6 @@ void Stream::follow_handshake() {
   }
   sender_->start(wire_, tls_.sealer(), std::move(on_kernel_full));
   deadline_timer_.cancel();
-  translate();
   if (const auto handlers = handlers_; handlers->on_open) handlers->on_open();
 }
 

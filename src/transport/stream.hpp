@@ -32,7 +32,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void keep_its_key() { keeps_its_key_ = true; }
 
   void set_handlers(Connection::Handlers handlers);
-  void translate_with(Connection::Translator translator) { translator_ = std::move(translator); }
   void send(std::span<const SharedBytes> parts);
   void flush();
   void pause_reading(bool paused);
@@ -75,8 +74,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::string_view deliver(std::string_view plain);
   bool resize_buffer(std::size_t bytes);
   void give_way() const;
-  void translate();
-  void queue(std::span<const SharedBytes> parts);
   void schedule_turn();
   void check_deadlines();
   bool wants_frames() const;
@@ -107,8 +104,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   std::optional<CloseReason> failure_;  ///< Found outside a turn, and reported in the next.
   std::shared_ptr<void> enrolment_;
   std::size_t handshake_bytes_ = 0;
-  Connection::Translator translator_;
-  std::vector<std::string> untranslated_;  ///< Until the peer has stated its release.
   bool opened_ = false;
   bool paused_ = false;
   bool owes_drained_ = false;

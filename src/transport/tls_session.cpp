@@ -20,9 +20,6 @@ using Kind = CloseReason::Kind;
 
 constexpr std::array<unsigned char, 2> kCipherSuite = {0x13, 0x01};  // TLS_AES_128_GCM_SHA256
 
-/// From the range for private use. It holds a `Release`, little-endian, and perhaps more in future.
-constexpr unsigned kReleaseExtension = 0xfffa;
-
 std::string protocol_list(std::string_view protocol) {
   return static_cast<char>(protocol.size()) + std::string(protocol);
 }
@@ -37,11 +34,16 @@ SSL_SESSION* make_psk(SSL* ssl, const Credentials& credentials) {
   return made ? psk.release() : nullptr;
 }
 
+CloseReason peer_is_too_old() {
+  return {Kind::kWrongVersion, fmt::format("is of a release before {0}: upgrade it to {0} first",
+                                           format_release(kOldestPeerRelease))};
+}
+
 CloseReason explain_handshake_error(unsigned long error, std::string_view version,
                                     bool offered_read_only_key) {
-  // That is its answer to a name that no tenant can have.
+  // That is how 0.6 answers a name that no tenant can have.
   if (offered_read_only_key && ERR_GET_REASON(error) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR)
-    return {Kind::kWrongKey, std::string(kKnowsNoReadOnlyKeys)};
+    return peer_is_too_old();
   switch (ERR_GET_REASON(error)) {
     case SSL_R_BINDER_DOES_NOT_VERIFY:
       return {Kind::kWrongKey, "offered a key that is not from this pool, or was retired"};
@@ -123,6 +125,11 @@ struct TlsSession::Callbacks {
   static int select_version(SSL* ssl, const unsigned char** chosen, unsigned char* chosen_length,
                             const unsigned char* offered, unsigned offered_length, void* /*data*/) {
     TlsSession& self = of(ssl);
+    // Every release explains this alert as a difference of versions.
+    if (self.is_peer_too_old()) {
+      self.failure_ = peer_is_too_old();
+      return SSL_TLSEXT_ERR_ALERT_FATAL;
+    }
     const std::string_view offer(reinterpret_cast<const char*>(offered), offered_length);
     self.asks_about_keys_ = self.keys_ && offer == protocol_list(kKeysProtocol);
     const std::string_view ours = self.asks_about_keys_ ? offer : self.protocols_;
@@ -237,8 +244,10 @@ TlsSession::~TlsSession() {
 
 void TlsSession::note_error(int result) {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
-  failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1),
-                                     is_client() && identity_.only_reads);
+  if (!failure_) {
+    failure_ = explain_handshake_error(ERR_peek_error(), std::string_view(protocols_).substr(1),
+                                       is_client() && identity_.only_reads);
+  }
   ERR_clear_error();
 }
 
@@ -274,6 +283,8 @@ void TlsSession::advance_handshake() {
     failure_ = {Kind::kWrongKey, "proved no key"};
   } else if (version_length == 0) {
     failure_ = {Kind::kWrongVersion, "named no protocol version"};
+  } else if (is_peer_too_old()) {
+    failure_ = peer_is_too_old();
   } else {
     start_records();
   }

@@ -3,7 +3,7 @@
 //
 // The client's PSK identity is "TENANT:NAME", with an empty tenant for the pool secret. No
 // certificate is ever accepted, so a finished handshake proves that both ends hold that key.
-// Each end states its release in an extension, which release 0.6 neither sends nor answers.
+// Each end states its release in an extension, and refuses a peer that is too old or states none.
 #pragma once
 
 #include <array>
@@ -24,6 +24,8 @@ namespace farheap::transport {
 
 /// Agreed through ALPN. Changing it would shut out every other release.
 inline constexpr std::string_view kProtocolVersion = "farheap/1";
+/// From the range for private use. It holds a `Release`, little-endian, and perhaps more in future.
+inline constexpr unsigned kReleaseExtension = 0xfffa;
 
 class TlsSession {
  public:
@@ -66,6 +68,7 @@ class TlsSession {
  private:
   struct Callbacks;
 
+  bool is_peer_too_old() const { return peer_release_ < kOldestPeerRelease; }
   void start_handshake();
   int shake_with_each_key();
   void advance_handshake();
@@ -85,7 +88,7 @@ class TlsSession {
   std::string protocols_;  ///< The version, in ALPN's encoding.
   std::string psk_identity_;
   Identity identity_;
-  Release peer_release_ = kRelease06;
+  Release peer_release_{};
   std::string client_name_;
   Owned<SSL, SSL_free> ssl_;
   std::string_view input_;

@@ -48,11 +48,9 @@ TEST_F(ReaderWithAShortTimeout, RepeatsALostReadInTimeThoughOneTripWasVeryLong) 
   EXPECT_TRUE(lost.is_claimed());
 }
 
-TEST_F(ReaderTest, AsksOnlyServersThatKnowHowToFollowPointers) {
-  ReadServer old = second.route();
-  old.channels.front().release = kRelease06;
+TEST_F(ReaderTest, AsksEveryServerToFollowPointersOnEveryLane) {
   Reader mixed(sink());
-  mixed.set_routes({.servers = {first.route(), old}, .shards = {{1, {0}}, {1, {1}}}});
+  mixed.set_routes({.servers = {first.route(), second.route()}, .shards = {{1, {0}}, {1, {1}}}});
   follows_pointers = true;
   for (const LaneIndex each : {kCommonLane, private_lane_of(0)}) {
     for (const std::uint64_t hash : {std::uint64_t{0}, UINT64_MAX}) {
@@ -69,7 +67,7 @@ TEST_F(ReaderTest, AsksOnlyServersThatKnowHowToFollowPointers) {
   }
   EXPECT_EQ(first.plans, 2U);
   EXPECT_EQ(second.reads, 2U);
-  EXPECT_EQ(second.plans, 0U);
+  EXPECT_EQ(second.plans, 2U);
 }
 
 TEST_F(ReaderTest, FollowsPointersAtTheOneServerThatHasEveryPreferredCopy) {

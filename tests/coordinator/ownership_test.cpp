@@ -64,19 +64,6 @@ TEST_F(Ownerships, TheRecordSaysSinceWhenEveryOwnerHasBeenAKeeper) {
   EXPECT_EQ(kept_since({.owner_epoch = 9, .owner_label = keepers_label("host:12")}), 9);
 }
 
-TEST_F(Ownerships, AProgramOfAnOldReleaseIsRefusedAndChangesNothing) {
-  const HeapRecord before = record(heap);
-  for (const char* name : {"a", "new"}) {
-    const HeapReply reply =
-        ask(OpenHeap{.name = name, .take_over = true, .token = 7, .release = make_release(0, 3, 0)},
-            kRival);
-    EXPECT_EQ(reply.verdict, Verdict::kInvalid);
-    EXPECT_NE(reply.message.find("rebuild"), std::string::npos);
-  }
-  EXPECT_EQ(record(heap).id, before.id);
-  EXPECT_EQ(status().heaps, 1U);
-}
-
 TEST_F(Ownerships, ALateRequestOnAnOldLinkDoesNotHideTheOwnersNewOne) {
   ask(Watch{.owner = first}, kThird);
   ask(Watch{.owner = first}, kClient);

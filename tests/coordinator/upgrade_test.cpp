@@ -70,21 +70,5 @@ TEST_F(FleetUpgrade, DISABLED_SpreadsEveryDrain) {
   EXPECT_LT(busiest_targets, seen.size() * kShardBytes / 4);
 }
 
-using OldServers = ModelPool;
-
-TEST_F(OldServers, AreRefusedAndToldToUpgradeThrough06) {
-  start(3);
-  constexpr LinkId kOld = 99;
-  Coordinator& machine = *leader().machine;
-  machine.link_opened(kOld, "");
-  machine.receive(kOld, Join{kOld, "old", "", kGiB, 1, kRelease06}, now);
-  machine.receive(kOld, PeerIsTooOld{}, now);
-  const Actions actions = machine.take_actions();
-  EXPECT_TRUE(actions.joins.empty());
-  const std::string& reason = std::get<RefuseServer>(actions.sends.at(0).message).reason;
-  EXPECT_NE(reason.find("upgrade the pool to 0.6 first"), std::string::npos);
-  EXPECT_EQ(nlohmann::json::parse(call("status", {}).body)["refused"].size(), 1U);
-}
-
 }  // namespace
 }  // namespace farheap::coordinator

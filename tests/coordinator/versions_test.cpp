@@ -36,19 +36,6 @@ class Versions : public ModelPool {
   }
 };
 
-TEST_F(Versions, NoneIsPublishedWhileAServerIsOf06) {
-  start(3);
-  const HeapId heap = open("draft");
-  const ServerId old = add_server();
-  server(old).about.release = kRelease06;
-  run_for(1s);
-  EXPECT_EQ(publish(heap).verdict, Verdict::kInvalid);
-  EXPECT_EQ(record(heap).name, "draft");
-  kill(old);
-  run_for(5s);
-  EXPECT_EQ(publish(heap).verdict, Verdict::kOk);
-}
-
 TEST_F(Versions, NoReaderCanActAsAnOwnerAndNoOtherTenantCanRead) {
   start(3);
   const HeapId heap = open("draft");

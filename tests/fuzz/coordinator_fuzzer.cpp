@@ -51,8 +51,6 @@ class Pool {
           }
         },
         message);
-    auto* open = std::get_if<protocol::OpenHeap>(&message);
-    if (open != nullptr && open->token % 8 != 0) open->release = kThisRelease;
     machine_.receive(links_.at(caller), std::move(message), now_);
     act();
   }

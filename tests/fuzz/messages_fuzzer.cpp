@@ -1,8 +1,8 @@
 // Every frame of the data and control protocols: what decodes must encode to the same bytes.
-// A control frame may have fields that are skipped, or be of release 0.6, so there it is the
+// A control frame may have fields that are skipped, so there it is the
 // encoding that must be stable.
 #include "fuzzer.hpp"
-#include "protocol/control_codec.hpp"
+#include "protocol/control.hpp"
 #include "protocol/data_messages.hpp"
 
 namespace farheap {
@@ -21,13 +21,9 @@ void fuzz(std::string_view input) {
   check_round_trip<protocol::DataRequest>(input);
   check_round_trip<protocol::DataReply>(input);
   check_round_trip<protocol::HeapRecord>(input);
-  protocol::ControlDecoder::at_server().decode(input);
   if (const auto message = protocol::decode_control(input)) {
     const std::string frame = protocol::encode_control(*message);
     FARHEAP_CHECK(protocol::encode_control(protocol::decode_control(frame).value()) == frame);
-    for (const std::string& old : protocol::ControlTranslator()(frame, kRelease06)) {
-      FARHEAP_CHECK(protocol::decode_control(old).has_value());
-    }
   }
 }
 

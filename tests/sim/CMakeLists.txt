@@ -58,11 +58,6 @@ add_test(NAME Simulator.Absences COMMAND farheap-sim --absences --seeds ${absenc
 add_test(NAME Simulator.AbsencesWithDisks COMMAND farheap-sim --absences --disks --seeds
                                                   ${absence_seeds})
 
-add_test(NAME Simulator.Translates COMMAND farheap-sim --translates --clones --seeds
-                                           ${absence_seeds})
-add_test(NAME Simulator.TranslatesWithDisks COMMAND farheap-sim --translates --absences --disks
-                                                    --seeds ${absence_seeds})
-
 add_test(NAME Simulator.Publishes COMMAND farheap-sim --publishes --absences --seeds
                                           ${absence_seeds})
 add_test(NAME Simulator.PublishesWithDisks COMMAND farheap-sim --publishes --disks --seeds

@@ -37,7 +37,6 @@ int main(int argc, char** argv) {
                "Run several heaps and workers, and fail disks around planned stops")
       ->needs("--disks")
       ->excludes("--full-pool", "--flash", "--forgets", "--racks");
-  app.add_flag("--translates", mode.translates, "Translate one coordinator's messages for 0.6");
   app.add_flag("--forced-recoveries", mode.forced_recoveries,
                "Only restore etcd, and force its recovery without servers that then return");
   app.add_flag("--losses", mode.losses, "Destroy last copies too");

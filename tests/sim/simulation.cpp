@@ -169,7 +169,6 @@ void Simulation::start_coordinator(std::size_t index) {
   coordinators[index] = std::make_unique<CoordinatorNode>(
       network, coordinator_addresses_[index], policy,
       [this](const coordinator::StoreRequest& request) { return apply(request); }, notes_[index]);
-  coordinators[index]->speaks_0_6 = shape_.has_coordinator_of_0_6 && index == 0;
   coordinators[index]->on_init = [this, index] { return allows_init(index); };
   coordinators[index]->on_doubt = [this, index](coordinator::Doubt doubt) {
     answer_doubt(index, doubt);
@@ -192,7 +191,7 @@ Owner& Simulation::start_owner(OpenOptions options) {
           owners, [&](const auto& owner) { return owner->token() == token && !owner->ended(); });
     };
   }
-  options.servers_take_lifelines = !shape_.has_coordinator_of_0_6 || shape_.has_early_servers;
+  options.servers_take_lifelines = shape_.servers_take_lifelines;
   if (has_one_heap) options.create = record_.heap == 0;
   if (options.servers_take_lifelines && !options.only_reads && !options.take_over &&
       !options.replace_silent_owner_after)

@@ -31,8 +31,7 @@ struct Shape {
   Duration restart_wait = coordinator::Policy{}.restart_wait;
   server::ScrubPace scrub_pace;
   std::uint64_t flash_bytes = 0;  // If not zero, every value spills to faulty flash of this size.
-  bool has_coordinator_of_0_6 = false;  // The first is one, as far as its messages go.
-  bool has_early_servers = false;       // They have been upgraded before that coordinator.
+  bool servers_take_lifelines = true;
 };
 
 class Simulation {

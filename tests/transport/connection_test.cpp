@@ -26,19 +26,10 @@ TEST_F(ConnectionTest, FramesSentBeforeTheHandshakeArriveInOrder) {
   EXPECT_NE(process_name().find("-" + std::to_string(getpid()) + "-"), std::string::npos);
 }
 
-TEST_F(ConnectionTest, FramesAreTranslatedInOrderOnceThePeerHasStatedItsRelease) {
-  listen();
-  End& client = connect(secret);
-  client.connection->translate_with([](const std::string& frame, Release peer) {
-    return std::vector{frame, format_release(peer)};
-  });
-  client.connection->send("early");
-  run_until([&] { return client.connection->is_open(); });
-  client.connection->send("late");
-  run_until([&] { return !accepted.empty() && accepted.back().frames.size() == 4; });
-  const std::string release = format_release(kThisRelease);
-  EXPECT_THAT(accepted.back().frames, ElementsAre("early", release, "late", release));
-  EXPECT_EQ(accepted.back().connection->peer_release(), kThisRelease);
+TEST_F(ConnectionTest, EachEndStatesItsRelease) {
+  auto [client, server] = open_link();
+  EXPECT_EQ(client.connection->peer_release(), kThisRelease);
+  EXPECT_EQ(server.connection->peer_release(), kThisRelease);
 }
 
 TEST_F(ConnectionTest, CarriesEverySizeBothWaysAtOnce) {

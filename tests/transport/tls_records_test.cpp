@@ -1,5 +1,7 @@
-// The record layer against OpenSSL's own, which releases before 0.5 use, and against bad records.
+// The record layer against OpenSSL's own, and against bad records.
 #include "transport/tls_records.hpp"
+
+#include <openssl/err.h>
 
 #include "link_fixture.hpp"
 #include "raw_peer.hpp"
@@ -8,9 +10,14 @@ namespace farheap::transport {
 namespace {
 
 /// A client that is OpenSSL throughout, and a server of ours that changes its key often.
-class OpenSslPeerTest : public testing::Test {
+class OpenSslPeer : public testing::Test {
  protected:
-  void SetUp() override {
+  void shake_hands(std::optional<Release> stated) {
+    release_ = stated;
+    SSL_CTX_add_custom_ext(context_.get(), kReleaseExtension,
+                           SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
+                           state_release, nullptr, &release_, nullptr, nullptr);
+    ssl_.reset(SSL_new(context_.get()));
     SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     SSL_set_app_data(ssl_.get(), &secret_);
     SSL_set_ciphersuites(ssl_.get(), "TLS_AES_128_GCM_SHA256");
@@ -20,11 +27,20 @@ class OpenSslPeerTest : public testing::Test {
     // The host may prefer another group, which costs a second hello.
     for (int flight = 0; flight < 3; ++flight) {
       SSL_connect(ssl_.get());
+      if (first_error_ == 0) first_error_ = ERR_get_error();
       pass_to_server(kRecordBytes);
       pass_to_client();
     }
-    ASSERT_FALSE(server_.failure()) << server_.failure()->message;
-    ASSERT_TRUE(server_.is_established());
+  }
+
+  static int state_release(SSL* /*ssl*/, unsigned /*type*/, unsigned /*context*/,
+                           const unsigned char** bytes, std::size_t* length, X509* /*certificate*/,
+                           std::size_t /*chain_index*/, int* /*alert*/, void* data) {
+    const auto& release = *static_cast<std::optional<Release>*>(data);
+    if (!release) return 0;
+    *bytes = reinterpret_cast<const unsigned char*>(&*release);
+    *length = sizeof(Release);
+    return 1;
   }
 
   static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** id,
@@ -58,12 +74,28 @@ class OpenSslPeerTest : public testing::Test {
   Credentials secret_ = Credentials::generate_pool_secret();
   TlsSession server_{TlsSession::Role::kServer, secret_, kProtocolVersion, kRecordsPerKey};
   Owned<SSL_CTX, SSL_CTX_free> context_{SSL_CTX_new(TLS_client_method())};
-  Owned<SSL, SSL_free> ssl_{SSL_new(context_.get())};
+  Owned<SSL, SSL_free> ssl_;
+  std::optional<Release> release_;
+  unsigned long first_error_ = 0;
 };
 
-TEST_F(OpenSslPeerTest, StatesNoReleaseAndSoCountsAsOf06) {
-  EXPECT_EQ(server_.peer_release(), kRelease06);
+TEST_F(OpenSslPeer, ThatStatesNoReleaseIsRefusedWithAnAlertThatItCanExplain) {
+  shake_hands(std::nullopt);
+  EXPECT_EQ(ERR_GET_REASON(first_error_), SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL);
+  EXPECT_FALSE(server_.is_established());
+  ASSERT_TRUE(server_.failure());
+  EXPECT_EQ(server_.failure()->kind, CloseReason::Kind::kWrongVersion);
+  EXPECT_THAT(server_.failure()->message, testing::HasSubstr("upgrade it to 0.7.0 first"));
 }
+
+class OpenSslPeerTest : public OpenSslPeer {
+ protected:
+  void SetUp() override {
+    shake_hands(kRelease07);
+    ASSERT_FALSE(server_.failure()) << server_.failure()->message;
+    ASSERT_TRUE(server_.is_established());
+  }
+};
 
 TEST_F(OpenSslPeerTest, OpensOurRecordsAsTheKeysChange) {
   for (std::uint32_t record = 1; record <= 1000; ++record) {

@@ -34,15 +34,12 @@ constexpr float kReadsInASharedPacket = 2.5F;
 
 Link::Link(protocol::ServerId server, const ReadChannel& channel, LinkOwner& owner, ReadSink& sink)
     : Link(server, std::make_unique<transport::DatagramClient>(channel.endpoint, channel.keys),
-           owner, sink) {
-  server_follows_pointers_ = channel.release >= kRelease07;
-}
+           owner, sink) {}
 
 // The lanes share a channel, so their request IDs are kept apart.
 Link::Link(Link& common, LaneIndex lane)
     : Link(common.server_, common.open_sibling(), common.owner_, common.sink_) {
   lane_ = lane;
-  server_follows_pointers_ = common.server_follows_pointers_;
   if (is_kept(lane)) scans_link_ = &common;
   next_serial_ += std::uint64_t{lane} << 56;
 }

@@ -216,7 +216,6 @@ class Link {
   std::atomic<Instant> queue_heard_at_{};
   std::atomic<std::uint8_t> busy_percent_{0};
   LaneIndex lane_ = kCommonLane;
-  bool server_follows_pointers_ = false;
   const protocol::ServerId server_;
   LinkOwner& owner_;
   ReadSink& sink_;

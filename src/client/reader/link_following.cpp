@@ -9,7 +9,7 @@
 namespace farheap::client {
 
 void Link::ask_to_follow(protocol::ReadRequestBuilder& request, std::span<Read* const> reads) {
-  if (!server_follows_pointers_ || std::ranges::none_of(reads, &Read::follows_pointers)) return;
+  if (std::ranges::none_of(reads, &Read::follows_pointers)) return;
   protocol::FollowPlan plan = sink_.follow_plan();
   for (std::size_t i = 0; i < reads.size(); ++i) plan.keys[i] = reads[i]->follows_pointers;
   plan.add_to(request);

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "client/pool_access.hpp"
-#include "protocol/control_codec.hpp"
+#include "protocol/control.hpp"
 
 namespace farheap::client {
 
@@ -45,13 +45,6 @@ void SnapshotDriver::dial(LinkId link, const std::string& address) {
     post([link, end = LinkEnd{.message = error.what()}](SnapshotCore& core) {
       core.on_end(link, end);
     });
-  }
-}
-
-void SnapshotDriver::dial_coordinator(LinkId link, const std::string& address) {
-  dial(link, address);
-  if (const auto found = links_.find(link); found != links_.end()) {
-    found->second->translate_with(protocol::ControlTranslator());
   }
 }
 

@@ -24,7 +24,6 @@ class SnapshotDriver final : private SessionIo,
 
  private:
   void dial(LinkId link, const std::string& address) override;
-  void dial_coordinator(LinkId link, const std::string& address) override;
   void send(LinkId link, std::span<const transport::SharedBytes> parts) override;
   std::uint64_t received_bytes(LinkId link) const override {
     return links_.at(link)->received_bytes();

@@ -6,8 +6,7 @@
 //   close in good order, or an opener has seen the end on its own machine.
 // - No proof counts against an owner that answers.
 // - A server's proof is stored by taking that mark off the record, and so outlasts every node.
-// - An owner with no mark is still opening, has ended, or is of release 0.6 or has only servers of
-//   it. It is absent once it has no connection.
+// - An owner with no mark is still opening, or has ended. It is absent once it has no connection.
 #pragma once
 
 #include <cstdint>

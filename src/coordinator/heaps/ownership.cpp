@@ -141,12 +141,6 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
                    fmt::format("a heap's name must have 1 to {} bytes and no control characters",
                                protocol::kMaxNameBytes));
   }
-  if (request.release < kRelease06) {
-    return refusal(
-        Verdict::kInvalid,
-        "this program was built with farheap 0.3 or earlier, which the pool no longer "
-        "serves; rebuild it with the pool's release, and its heaps will open as they are");
-  }
   if (!pool.standstill.empty()) return refusal(Verdict::kRetry, pool.standstill);
   const std::vector<Heap*> heaps = pool.catalog.named(tenant, request.name);
   if (heaps.size() > 1) {

@@ -79,13 +79,6 @@ std::string reason_to_doubt_versions(Pool& pool, const std::string& tenant,
 
 HeapReply check_publication(Pool& pool, const Heap& heap, const protocol::PublishHeap& request) {
   if (!valid_name(request.name)) return check_new_name(pool, heap.record.tenant, request.name);
-  for (const auto& [id, server] : pool.roster.servers()) {
-    if (server.about.release >= kRelease07 || server.liveness == Liveness::kGone) continue;
-    return {.verdict = Verdict::kInvalid,
-            .message = fmt::format("the server at {} is of release 0.6, which serves no readers; "
-                                   "upgrade every node first",
-                                   server.about.address)};
-  }
   if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty()) return not_yet(doubt);
   if (std::string doubt = reason_to_doubt_versions(pool, heap.record.tenant, request.name);
       !doubt.empty()) {

@@ -22,7 +22,7 @@
 #include "coordinator/io/port_probe.hpp"
 #include "coordinator/io/server_memo.hpp"
 #include "farheap/errors.hpp"
-#include "protocol/control_codec.hpp"
+#include "protocol/control.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::coordinator {
@@ -140,11 +140,9 @@ class Service::Driver {
 
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
-    connection->translate_with(protocol::ControlTranslator());
     machine_.link_opened(link, connection->identity().tenant, connection->identity().only_reads);
     connection->set_handlers(
-        {.on_frame = [this, link, decoder = protocol::ControlDecoder()](
-                         auto frame) mutable { receive(link, decoder.decode(frame)); },
+        {.on_frame = [this, link](auto frame) { receive(link, protocol::decode_control(frame)); },
          .on_close =
              [this, link](const transport::CloseReason& reason) {
                if (reason.orderly) machine_.host_closed(link);

@@ -25,10 +25,6 @@ constexpr int kFarFaster = 4;
 constexpr Duration kSyncPeriod = 2s;
 constexpr Duration kAllTimedFor = 2s;
 
-bool takes_probes(const Server& server) {
-  return server.has_disk() && server.about.release >= kRelease07;
-}
-
 /// Whether something that may wait for its disk is late, and that matters.
 bool is_late(const Server& server, Instant now) {
   const bool matters =
@@ -37,7 +33,7 @@ bool is_late(const Server& server, Instant now) {
 }
 
 DiskVerdict verdict_on(const Server& server, Instant now) {
-  if (!takes_probes(server)) return {.proven_sync_time = Duration{}};
+  if (!server.has_disk()) return {.proven_sync_time = Duration{}};
   DiskVerdict verdict{.sync_time = server.disk_pace.sync_time(now)};
   verdict.is_slow = server.disk_pace.answers(now) && verdict.sync_time >= kSlowSync;
   if (server.disk_pace.has_synced(now)) verdict.proven_sync_time = verdict.sync_time;
@@ -130,7 +126,7 @@ void DiskWatch::probe(std::map<ServerId, Server>& servers, Instant now) {
   for (auto& [id, server] : servers) {
     const bool is_due =
         now < times_all_until_ || is_late(server, now) || server.disk_pace.is_condemned();
-    if (!is_due || !takes_probes(server) || server.link == 0 || !server.reported) continue;
+    if (!is_due || !server.has_disk() || server.link == 0 || !server.reported) continue;
     if (const auto probe = server.disk_pace.next_probe()) {
       actions_.send(server.link, *probe);
       next_round_ = now + kProbeInterval;

@@ -9,9 +9,9 @@
 
 #include "base/units.hpp"
 #include "farheap/errors.hpp"
-#include "protocol/compat/release_0_6.hpp"
 #include "server/disk/blocking.hpp"
 #include "server/disk/loader.hpp"
+#include "server/disk/stored_allowance.hpp"
 
 namespace farheap::server {
 namespace {
@@ -52,7 +52,7 @@ std::optional<Body> find_state(const Log::Contents& contents, Log::Kind kind,
 std::optional<protocol::Allowance> find_allowance(const Log::Contents& contents) {
   const auto found = contents.state.find({Log::Kind::kAllowance, 0});
   if (found == contents.state.end()) return std::nullopt;
-  return protocol::compat::decode_stored_allowance(found->second);
+  return decode_stored_allowance(found->second);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "farheap/errors.hpp"
-#include "protocol/control_codec.hpp"
+#include "protocol/control.hpp"
 #include "server/disk/disk_probe.hpp"
 #include "server/net/time_slicer.hpp"
 
@@ -19,8 +19,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRedialPause = 200ms;
-// Long enough for it to give this server up, and to place no shard here.
-constexpr Duration kPauseForOldLeader = 10s;
 constexpr Duration kStopLogInterval = 5s;
 // Long enough to gather a burst of events into one heartbeat.
 constexpr Duration kEarlyHeartbeatDelay = 5ms;
@@ -130,20 +128,10 @@ void ControlLink::refused(Link& link, const protocol::RefuseServer& refusal) {
   }
 }
 
-void ControlLink::leave_old_leader(Link& link) {
-  const std::string line = fmt::format("the coordinator at {} {}", link.coordinator.text(),
-                                       protocol::PeerIsTooOld::kAdvice);
-  if (std::exchange(link.refusal, line) != line) spdlog::error("{}", line);
-  link.complained = true;
-  lose(link, line);
-  link.redial.start_after(kPauseForOldLeader);
-}
-
 void ControlLink::receive(Link& link, protocol::ControlMessage message) {
   link.silent_beats = 0;
   if (const auto* refusal = std::get_if<protocol::RefuseServer>(&message))
     return refused(link, *refusal);
-  if (std::holds_alternative<protocol::PeerIsTooOld>(message)) return leave_old_leader(link);
   if (const auto* roll = std::get_if<protocol::Roll>(&message)) {
     link.refusal.clear();
     link.term = rolls_.offer(*roll);
@@ -191,9 +179,8 @@ void ControlLink::dial(Link& link) {
   transport::Connection::Handlers handlers{
       .on_open = [this, &link] { join(link); },
       .on_frame =
-          [this, &link,
-           decoder = protocol::ControlDecoder::at_server()](std::string_view frame) mutable {
-            if (auto message = decoder.decode(frame)) {
+          [this, &link](std::string_view frame) {
+            if (auto message = protocol::decode_control(frame)) {
               receive(link, std::move(*message));
             } else {
               lose(link, "it sent a message that this version cannot read");
@@ -205,7 +192,6 @@ void ControlLink::dial(Link& link) {
   if (link.has_hung) options.segment_bytes = kSmallSegmentBytes;
   link.connection = transport::Connection::connect(loop_, link.coordinator, keyring_.in_use(),
                                                    std::move(handlers), options);
-  link.connection->translate_with(protocol::ControlTranslator());
 }
 
 void ControlLink::join(Link& link) {

@@ -71,7 +71,6 @@ class ControlLink {
   void lose(Link& link, const std::string& why);
   void receive(Link& link, protocol::ControlMessage message);
   void refused(Link& link, const protocol::RefuseServer& refusal);
-  void leave_old_leader(Link& link);
   void hear_key_news(Link& link, std::string_view text);
   void tell_key_news(Link& link);
   void check_life(Link& link);

@@ -1,7 +1,7 @@
 #include "server/replica/holdings.hpp"
-#include "protocol/compat/release_0_6.hpp"
 #include "protocol/disk_id.hpp"
 #include "protocol/restart.hpp"
+#include "server/disk/stored_allowance.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -118,8 +118,7 @@ std::optional<protocol::CopyReports> Holdings::doubts() const {
 
 void Holdings::allow(const protocol::Allowance& allowance) {
   if (archive_ != nullptr)
-    archive_->log().keep(Log::Kind::kAllowance, 0,
-                         protocol::compat::encode_stored_allowance(allowance));
+    archive_->log().keep(Log::Kind::kAllowance, 0, encode_stored_allowance(allowance));
   ledger_.allow(allowance);
   for (const auto& [id, owner_epoch] : allowance.ended_owners) {
     if (const auto heap = find(id)) heap->note_owners_end();

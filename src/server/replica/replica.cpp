@@ -83,8 +83,6 @@ void Replica::on_control(const protocol::ControlMessage& message) {
     comparer_.begin(*briefing);
   } else if (const auto* waiver = std::get_if<protocol::WaiveCheck>(&message)) {
     comparer_.waive(*waiver);
-  } else if (const auto* ping = std::get_if<protocol::OwnerPing>(&message)) {
-    outputs_.tell_coordinators(*ping);  // A leader of 0.6 then leaves a silent owner its heap.
   } else if (const auto* want = std::get_if<protocol::WantRecord>(&message)) {
     if (const auto heap = holdings_.find(want->heap)) {
       outputs_.tell_coordinators(protocol::RecordUpdate{*heap->record()});

@@ -52,7 +52,6 @@ void Connection::send(std::span<const SharedBytes> parts) {
   this_host().send(*this, std::move(frame));
 }
 
-void Connection::translate_with(Translator /*translator*/) {}
 std::size_t Connection::queued_bytes() const { return 0; }
 std::size_t Connection::unacknowledged_bytes() const { return 0; }
 std::uint64_t Connection::sent_bytes() const { return this_host().stream(*this).sent_bytes; }

@@ -54,23 +54,5 @@ TEST_F(IdleOwner, ThatHasStoppedLosesItsHeapUnderANewLeader) {
   read_all();
 }
 
-using IdleOwnerInAnUpgrade = Hazard;
-
-TEST_F(IdleOwnerInAnUpgrade, TellsALeaderOf06OfItsLifelineOnceAndTheNextLeaderAgain) {
-  sim.start({.coordinators = 2, .has_coordinator_of_0_6 = true, .has_early_servers = true});
-  sim.coordinators[1].reset();
-  world.run_for(1s);
-  reopen();
-  world.run_for(10s);
-  const std::uint64_t frames = owner->frames_received();
-  world.run_for(30s);
-  EXPECT_EQ(owner->frames_received(), frames);
-  EXPECT_FALSE(protocol::has_lifeline(sim.record()));
-
-  sim.start_coordinator(1);
-  sim.coordinators[0].reset();
-  EXPECT_TRUE(eventually([&] { return protocol::has_lifeline(sim.record()); }));
-}
-
 }  // namespace
 }  // namespace farheap::sim

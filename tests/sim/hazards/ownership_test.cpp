@@ -327,13 +327,13 @@ TEST_F(Hazard, CloseFailsWhatIsOutstandingAndNeedsNoCoordinator) {
   EXPECT_EQ(read->outcome, Outcome::kClosed);
 }
 
-/// The parameter says whether the pool is of 0.6, whose servers cannot prove an owner's end.
+/// The parameter says whether the owner has a lifeline, by which servers prove its end.
 class RefusedClose : public Hazard, public ::testing::WithParamInterface<bool> {};
 
-INSTANTIATE_TEST_SUITE_P(EitherRelease, RefusedClose, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutALifeline, RefusedClose, ::testing::Bool());
 
 TEST_P(RefusedClose, LeavesTheHeapFreeOnceItsOwnerHasGone) {
-  start({.servers = 3, .coordinators = 1, .disks = 3, .has_coordinator_of_0_6 = GetParam()});
+  start({.servers = 3, .coordinators = 1, .disks = 3, .servers_take_lifelines = GetParam()});
   // The leader has something to store, and no server can witness that.
   sim.servers[0]->pause();
   sim.servers[1]->pause();

@@ -120,13 +120,6 @@ TEST_F(PublishedHeap, WaitsForAnOustedCopyToGo) {
   read_all();
 }
 
-TEST_F(PublishedHeap, IsRefusedByALeaderOf06) {
-  start({.has_coordinator_of_0_6 = true});
-  EXPECT_EQ(await(owner->publish_as("table")), Outcome::kOther);
-  reopen();
-  read_all();
-}
-
 TEST_F(PublishedHeap, SurvivesAnEtcdFromBeforeIt) {
   start({});
   const testing::MemoryStore backup = sim.etcd;

@@ -11,12 +11,6 @@ constexpr Duration kUsualCommit = 3ms;
 /// No socket has this number, so what is sent on it goes nowhere.
 constexpr coordinator::LinkId kOperatorLink = 1;
 
-std::vector<protocol::ControlMessage> carry(std::map<Socket, OldLink>& old_links, Socket link,
-                                            protocol::ControlMessage message) {
-  const auto old = old_links.find(link);
-  return old != old_links.end() ? old->second.carry(message) : std::vector{std::move(message)};
-}
-
 }  // namespace
 
 CoordinatorNode::CoordinatorNode(Network& network, std::string address,
@@ -45,17 +39,12 @@ void CoordinatorNode::call(std::string command, std::string arguments) {
 
 void CoordinatorNode::on_accept(Socket socket, const std::string& peer_address) {
   machine_.link_opened(socket, std::string(is_client(peer_address) ? kTenant : ""));
-  if (!speaks_0_6) return;
-  old_links_in_.try_emplace(socket, false);
-  old_links_out_.try_emplace(socket, !is_client(peer_address));
 }
 
 void CoordinatorNode::on_frame(Socket socket, std::string_view frame) {
   protocol::ControlMessage message = protocol::decode_control(frame).value();
   if (const auto* join = std::get_if<protocol::Join>(&message)) joined_.insert(join->server);
-  for (protocol::ControlMessage& heard : carry(old_links_in_, socket, std::move(message))) {
-    machine_.receive(socket, std::move(heard), world().now());
-  }
+  machine_.receive(socket, std::move(message), world().now());
   act();
 }
 
@@ -77,9 +66,7 @@ void CoordinatorNode::act() {
     if (event.starts_with(coordinator::kRefusedChange)) world().violate(event);
   }
   for (const auto& [link, message] : actions.sends) {
-    for (const protocol::ControlMessage& heard : carry(old_links_out_, link, message)) {
-      network().send(link, protocol::encode_control(heard));
-    }
+    network().send(link, protocol::encode_control(message));
   }
   for (const Socket link : actions.closes) network().close(link);
   for (const protocol::ServerAddress& server : actions.probes) probe(server);

@@ -8,7 +8,6 @@
 #include <string>
 
 #include "coordinator/coordinator.hpp"
-#include "sim/nodes/old_link.hpp"
 #include "sim/world/network.hpp"
 
 namespace farheap::sim {
@@ -45,8 +44,6 @@ class CoordinatorNode final : public Process {
   std::function<void(coordinator::Doubt)> on_doubt = [](auto) {};
   /// The addresses of servers that this coordinator alone cannot dial.
   std::set<std::string> firewalled;
-  /// Links that it accepts from now on go through the translator for release 0.6.
-  bool speaks_0_6 = false;
 
  private:
   void tick();
@@ -59,8 +56,6 @@ class CoordinatorNode final : public Process {
   Store store_;
   Note& note_;
   std::set<protocol::ServerId> joined_;
-  std::map<Socket, OldLink> old_links_in_;
-  std::map<Socket, OldLink> old_links_out_;
 };
 
 }  // namespace farheap::sim

@@ -127,7 +127,7 @@ void SessionNode::send(client::LinkId link, std::span<const transport::SharedByt
   for (const transport::SharedBytes& part : parts) frame += part.bytes;
   if (link == last_lifeline_ && !servers_take_lifelines_) {
     auto greeting = protocol::decode<protocol::DataRequest>(frame).value();
-    std::get<protocol::Hello>(greeting.body).owner_token = 0;  // A server of 0.6 ignores it.
+    std::get<protocol::Hello>(greeting.body).owner_token = 0;  // So it is refused.
     frame = protocol::encode(greeting);
   }
   const auto report = control_message<protocol::OwnerHeartbeat>(sockets_.at(link), frame);

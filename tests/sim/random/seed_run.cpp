@@ -108,7 +108,6 @@ Shape pick_shape(World& world, const Mode& mode) {
   }
   if (mode.absences) shape.servers = std::max<std::size_t>(shape.servers, 3);
   if (mode.disks) shape.disks = world.one_in(4) ? 1 + world.below(shape.servers) : shape.servers;
-  shape.has_coordinator_of_0_6 = mode.translates;
   if (mode.flash) shape.flash_bytes = world.pick<std::uint64_t>({128 * kKiB, kMiB, 8 * kMiB});
   if (mode.racks) shape.racks = 2 + world.below(2);
   if (mode.failing_stops) {

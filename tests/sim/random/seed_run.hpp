@@ -42,7 +42,6 @@ struct Mode {
   bool racks = false;
   /// In place of the usual faults: forced_recovery.hpp.
   bool forced_recoveries = false;
-  bool translates = false;
   /// Servers lose their memory or their disk even with a shard's last copy.
   bool losses = false;
   /// A copy that lacks a saved write is a violation only if a client meets it.
