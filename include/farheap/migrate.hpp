@@ -26,7 +26,7 @@ bool migrate_object(const ObjectSpace& objects, const Migration& migration,
                     std::string_view initial, FunctionRef<ObjectId(ObjectId old)> make_successor,
                     FunctionRef<void()> prepare_to_rename,
                     FunctionRef<void(ObjectId)> free_successor);
-/// Whether a root of this type has a `Ptr` that leads to owning fields.
+/// Whether a root of this type has a `Ptr` or an owning field that leads to owning fields.
 bool points_to_owners(std::string_view tag, bool is_object);
 /// Throws `UsageError` if a conversion has pointed its new handle at another container.
 void check_is_successor(const ObjectSpace& filled, const ObjectSpace& successor);

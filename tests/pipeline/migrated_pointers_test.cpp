@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <stdexcept>
+#include <string>
 #include <utility>
 
 #include "farheap/farheap.hpp"
@@ -62,6 +63,45 @@ TEST_F(MigratedPointersTest, SoForARootThatIsOnePointer) {
   migrate_root<Ptr<OldDocument>, Ptr<Document>>(heap(), "one", 1,
                                                 [&](Ptr<OldDocument> old) { return copy(old); });
   EXPECT_EQ(heap().root<Ptr<Document>>("one").load().load().text.load(), 7);
+}
+
+template <class Field>
+struct Entry {
+  Field document;
+};
+
+template <class Field>
+void expect_owned_documents_to_stay_whole(Heap& heap, const std::string& name, auto document) {
+  using Before = HashMap<int, Entry<Field>>;
+  using After = HashMap<int, Entry<UniqueField<Document>>>;
+  heap.root<Before>(name).put(1, {std::move(document)});
+  const auto convert = [&](Before& old, After& fresh) {
+    const Field field = old.get(1)->document;
+    const auto take = [](OldDocument& value) { return value.text.exchange(nullptr); };
+    EXPECT_THROW(field.update(take), UsageError);
+    fresh.put(1, {make_unique<Document>(heap, field.load().text, 0)});
+  };
+  const auto fail = [&](Before& old, After& fresh) {
+    convert(old, fresh);
+    throw std::range_error("the conversion failed");
+  };
+  EXPECT_THROW((migrate_root<Before, After>(heap, name, 1, fail)), std::range_error);
+  heap.flush();
+  ASSERT_TRUE(heap.root<Before>(name).get(1)->document.load().text);
+  migrate_root<Before, After>(heap, name, 1, convert);
+  heap.flush();
+  const Ptr<int> text = heap.root<After>(name).get(1)->document.load().text.get();
+  EXPECT_EQ(text.load(), 7);
+  heap.root<After>(name).erase(1);
+  EXPECT_FALSE(text.exists());
+}
+
+TEST_F(MigratedPointersTest, SoForTheObjectsThatARootOwns) {
+  const auto text = [&] { return make_unique<int>(heap(), 7); };
+  expect_owned_documents_to_stay_whole<UniqueField<OldDocument>>(
+      heap(), "unique", make_unique<OldDocument>(heap(), text(), 0));
+  expect_owned_documents_to_stay_whole<SharedField<OldDocument>>(
+      heap(), "shared", make_shared<OldDocument>(heap(), text(), 0));
 }
 
 }  // namespace

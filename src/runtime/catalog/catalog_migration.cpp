@@ -65,12 +65,12 @@ std::uint64_t Catalog::first_version(std::string_view name, const RootType& type
 }
 
 void Catalog::convert(const Migration& migration, FunctionRef<void()> conversion) {
-  if (!migration.from.plain_pointers()) return conversion();
+  const int of_pointers = migration.from.plain_pointers() ? 1 : 0;
   const int of_owners = migration.from.points_to_owners() ? 1 : 0;
-  ++conversions_of_pointers_;
+  conversions_of_pointers_ += of_pointers;
   conversions_of_pointers_to_owners_ += of_owners;
   const absl::Cleanup ended = [&] {
-    --conversions_of_pointers_;
+    conversions_of_pointers_ -= of_pointers;
     conversions_of_pointers_to_owners_ -= of_owners;
   };
   conversion();

@@ -186,7 +186,7 @@ bool Layout::has_owning_fields() const { return holds(0, &is_owning_field); }
 
 bool Layout::points_to_owners() const {
   return std::ranges::any_of(types_, [this](const Type& type) {
-    return type.kind == Kind::kFarPointer && !is_owning_field(type) &&
+    return type.kind == Kind::kFarPointer &&
            std::ranges::any_of(type.parts,
                                [this](const Part& to) { return holds(to.type, &is_owning_field); });
   });
