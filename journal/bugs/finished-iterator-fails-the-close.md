@@ -12,8 +12,12 @@ copy of any value. close() throws Error ("1 of its owning pointers or unstored f
 the claim, which a close used to end, and now counts and leaves (LocalClaimShard::add_inherited).
 The control ends the iterator before the close.
 
-**A fix to try.** Drop the entry when the iterator steps to the end.
+**Fix.** The table of local fields tells the library's own copies from the program's: an iterator's entries, and the values that a scan holds as bytes. They name their objects as before, but only until the heap closes or is handed over. A close drops those names once nothing can read the heap any more, and frees what only they kept. What the program has copied from an iterator [still stays, and is reported](close-frees-what-a-live-copy-keeps.md).
 
-**Fix.** None yet. Dropping the entry at the end would break the promise that it outlasts one step, and dropping only its names could free an object that the program still reads. The leak is the lesser harm, so [the fix that caused it](close-frees-what-a-live-copy-keeps.md) stays.
+That also covers two siblings: an iterator that stopped half way, and one of a temporary map, which needed no erasure at all.
 
-**Test.** `tests/known_bugs/finished-iterator-fails-the-close`, which is expected to fail.
+**Ruled out.** Dropping the entry at the end would break the promise that it outlasts one step. Dropping its names there could free an object that the program still reads.
+
+**Test.** `InheritedClaimsTest.ACloseFreesWhatOnlyIteratorsKeep` and `SoWithAnIteratorOfATemporary`, which fail without the fix, and `ButNotWhatTheProgramHasCopiedFromOne`.
+
+**Cost.** For values with owning fields only, each step of a map's iterator takes one allocation, and one more look-up for each field. A copy of the iterator now shares the entry, and costs none. Neither was measured.

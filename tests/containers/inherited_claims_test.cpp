@@ -302,6 +302,56 @@ TEST_F(InheritedClaimsTest, ACloseLeavesWhatOnlyCopiesKeepAndSaysSo) {
   EXPECT_EQ(copy.payload.load(), 1);
 }
 
+TEST_F(InheritedClaimsTest, ACloseFreesWhatOnlyIteratorsKeep) {
+  for (const int key : {1, 2, 3}) jobs().put(key, fresh());
+  auto finished = jobs().begin();
+  const Job* last = nullptr;
+  for (; finished != jobs().end(); ++finished) {
+    last = &finished->second;
+    jobs().erase(finished->first);
+  }
+  heap().flush();
+  ASSERT_NE(last, nullptr);
+  EXPECT_EQ(last->payload.load(), 1);
+  const auto copied = finished;
+
+  auto chains = heap().root<HashMap<int, Chain>>("chains");
+  chains.put(1, {make_unique<Chain>(heap(), make_unique<Chain>(heap()))});
+  const auto stopped = chains.begin();
+  chains.clear();
+
+  auto vector = heap().root<Vector<Job>>("vector");
+  vector.push_back(fresh());
+  auto scan = vector.scan();
+  const auto scanning = scan.begin();
+  vector.clear();
+  EXPECT_NO_THROW(heap().close());
+  close_heap();
+  EXPECT_EQ(objects(), 0U);
+  EXPECT_TRUE(copied == std::default_sentinel && stopped != std::default_sentinel &&
+              scanning != std::default_sentinel);
+}
+
+TEST_F(InheritedClaimsTest, SoWithAnIteratorOfATemporary) {
+  auto temporary = heap().temporary<Jobs>();
+  temporary.put(1, fresh());
+  const auto stopped = temporary.begin();
+  EXPECT_NO_THROW(heap().close());
+  close_heap();
+  EXPECT_EQ(objects(), 0U);
+  EXPECT_EQ(stopped->first, 1);
+}
+
+TEST_F(InheritedClaimsTest, ButNotWhatTheProgramHasCopiedFromOne) {
+  jobs().put(1, fresh());
+  const auto stopped = jobs().begin();
+  const Job copy = stopped->second;
+  jobs().erase(1);
+  expect_close_to_report("2");
+  EXPECT_EQ(objects(), 2U);
+  EXPECT_EQ(copy.payload.load(), 1);
+}
+
 TEST_F(InheritedClaimsTest, ACloseReportsTheOwnersThatOutlastIt) {
   const UniquePtr<int> unique = make_unique<int>(heap(), 1);
   expect_close_to_report("1");

@@ -53,6 +53,9 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept;
 void move_claim(ObjectId& from, ObjectId& to, Sharing sharing) noexcept;
 /// For a field that has been made from bytes. It becomes a copy that names its object.
 void name_object(ObjectId& field) noexcept;
+/// For such a copy that the library keeps, as in an iterator. The program cannot be asked to end
+/// that, so it stops naming its object when that object's heap closes or is handed over.
+void keep_only_until_close(const ObjectId& field) noexcept;
 /// A move from each field to the other.
 void swap_claims(ObjectId& a, ObjectId& b, Sharing sharing) noexcept;
 /// Throws `UsageError` if `to` is under a write guard, and could not be stored.
@@ -91,7 +94,8 @@ class ValueBuild {
   std::unique_ptr<containers::OpenBuild> build_;
 };
 
-/// Names the objects of values that the library holds as bytes. Its copies share the names.
+/// Names the objects of values that the library holds as bytes, until their heap closes. Its copies
+/// share the names.
 class KeptNames {
  public:
   KeptNames() = default;

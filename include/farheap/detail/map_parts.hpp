@@ -19,6 +19,8 @@
 #include "farheap/codec.hpp"
 #include "farheap/detail/element_results.hpp"
 #include "farheap/detail/iterator_copy.hpp"
+#include "farheap/detail/local_claims.hpp"
+#include "farheap/detail/owning_fields.hpp"
 #include "farheap/detail/sanitizer_check.hpp"
 #include "farheap/detail/temporaries.hpp"
 #include "farheap/detail/working_copy.hpp"
@@ -235,11 +237,15 @@ class EntryIterator {
   /// AddressSanitizer then reports a reference that is kept for too long, as it does freed memory.
   template <class... Parts>
   static void fill(Entry& entry, Parts&&... parts) {
-    if constexpr (FitsTheStack<value_type> && !kUnderAddressSanitizer) {
+    if constexpr (FitsTheStack<value_type> && !HoldsClaims<value_type> && !kUnderAddressSanitizer) {
       entry.in_place.emplace(std::forward<Parts>(parts)...);
     } else {
       entry.in_place.reset();
       entry.allocated = std::make_shared<value_type>(std::forward<Parts>(parts)...);
+      if constexpr (HoldsClaims<value_type>) {  // The iterator's copies share these fields.
+        for_each_owning_field(entry.allocated->second,
+                              [](const auto& field) { keep_only_until_close(*field.content); });
+      }
     }
   }
 

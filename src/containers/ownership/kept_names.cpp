@@ -47,7 +47,8 @@ class NamedValues {
   void name(std::string_view value) {
     listed_.clear();
     list_(value, listed_);
-    for (const detail::Claim& claim : listed_) names_.try_emplace(claim.id, claim.id);
+    for (const detail::Claim& claim : listed_)
+      names_.try_emplace(claim.id, claim.id).first->second.keep_only_until_close();
   }
   void add_run(std::string_view values, std::size_t value_bytes) {
     auto& runs = per_process<WaitingRuns>();

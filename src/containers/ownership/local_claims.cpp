@@ -9,7 +9,10 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "base/check.hpp"
 #include "base/fork.hpp"
@@ -19,7 +22,12 @@
 #include "containers/ownership/moved_from.hpp"
 #include "containers/ownership/open_build.hpp"
 #include "farheap/detail/codec_calls.hpp"
+#include "farheap/ptr.hpp"
+#include "runtime/api/open_heaps.hpp"
+#include "runtime/catalog/catalog.hpp"
 #include "runtime/interface/caller.hpp"
+#include "runtime/interface/open_heap.hpp"
+#include "runtime/interface/space.hpp"
 
 namespace farheap::containers {
 namespace {
@@ -103,6 +111,39 @@ void enter_local_field(ObjectId object, LocalField entry, ObjectId& field) {
   const std::lock_guard lock(lane.lock);
   std::swap(lane.fields[key_of_field(field)], entry);
   field.number |= detail::kLocalBit;
+}
+
+std::set<std::uint64_t> ids_of_named_heap(std::uint64_t heap) {
+  std::set<std::uint64_t> ids;
+  for (LocalClaimShard& shard : per_process<LocalClaimShards>()) {
+    for (FieldLane& lane : shard.lanes) {
+      const std::lock_guard lock(lane.lock);
+      for (const auto& [key, field] : lane.fields) ids.insert(key.first.heap);
+    }
+  }
+  std::erase_if(ids, [&](std::uint64_t id) { return !runtime::is_same_heap(id, heap); });
+  return ids;
+}
+
+void end_librarys_names(std::uint64_t heap) {
+  const std::set<std::uint64_t> ids = ids_of_named_heap(heap);
+  std::vector<detail::Claim> unnamed;
+  for (LocalClaimShard& shard : per_process<LocalClaimShards>()) {
+    const std::lock_guard lock(shard);
+    for (FieldLane& lane : shard.lanes) {
+      absl::erase_if(lane.fields, [&](const auto& entry) {
+        const auto& [key, field] = entry;
+        return field.ends_at_close && !field.claim && ids.contains(key.first.heap);
+      });
+    }
+    const std::size_t first = unnamed.size();
+    for (const auto& [object, claim] : shard.inherited) {
+      if (shard.few_fields_on(object) == 0) unnamed.push_back(claim);
+    }
+    for (const detail::Claim& claim : std::span(unnamed).subspan(first))
+      shard.take_inherited(shard.inherited.find(claim.id));
+  }
+  detail::give_up_quietly(unnamed);
 }
 
 }  // namespace
@@ -211,6 +252,8 @@ bool try_leave_to_heirs(const detail::Claim& claim) {
   if (shard.few_fields_on(claim.id) == 0) return false;
   lock.unlock();
   pause_point("owners.inheriting");
+  runtime::OpenHeap& heap = unwrap(detail::objects_of(claim.id.heap)).heap();
+  heap.catalog().note_inheritance(&end_librarys_names);
   lock.lock();
   if (shard.few_fields_on(claim.id) == 0) return false;
   any_local_claim_made = true;
@@ -281,6 +324,13 @@ void copy_claim(const ObjectId& from, ObjectId& to) noexcept {
 void name_object(ObjectId& field) noexcept {
   if (CodecCall::step() != CodecStep::kDecode && !containers::find_local_claim(field))
     containers::attach_name(object_of(field), field);
+}
+
+void keep_only_until_close(const ObjectId& field) noexcept {
+  containers::FieldLane& lane = containers::local_claims_on(object_of(field)).lane_of(field);
+  const std::lock_guard lock(lane.lock);
+  const auto found = lane.fields.find(containers::key_of_field(field));
+  if (found != lane.fields.end()) found->second.ends_at_close = true;
 }
 
 void leave_claim(ObjectId& field) noexcept { containers::detach_local_claim(field); }

@@ -60,6 +60,8 @@ struct LocalField {
   /// A mere copy has null.
   std::shared_ptr<LocalClaim> claim;
   FieldAge age;
+  /// As `detail::keep_only_until_close`. Its copies are the program's own.
+  bool ends_at_close = false;
 };
 
 /// Names a field's object while the field itself leaves the table.
@@ -69,6 +71,8 @@ class KeptName {
   KeptName(const KeptName&) = delete;
   KeptName& operator=(const KeptName&) = delete;
   ~KeptName() { detail::leave_claim(field_); }
+
+  void keep_only_until_close() const { detail::keep_only_until_close(field_); }
 
  private:
   ObjectId field_;

@@ -100,6 +100,13 @@ class Catalog final : public CatalogHooks {
   /// The same until `is_enough`, for a caller that may be writing. It gives up only on frees that
   /// may be waiting for that write.
   void await_pending_frees_until(FunctionRef<bool()> is_enough);
+  /// Makes the library's own copies of fields stop naming this heap's objects, and starts to free
+  /// what only they have kept.
+  using EndNames = void (*)(std::uint64_t heap);
+  /// Call it before local fields inherit a claim. `end_live_temporaries` then calls `end`.
+  void note_inheritance(EndNames end) {
+    if (end_names_ == nullptr) end_names_ = end;
+  }
   HintRoom& hint_room() override { return hint_room_; }
   UnfinishedClears& unfinished_clears() { return unfinished_clears_; }
 
@@ -182,7 +189,7 @@ class Catalog final : public CatalogHooks {
   /// plain pointers, `check_may_free` throws `UsageError` meanwhile.
   void convert(const Migration& migration, FunctionRef<void()> conversion);
   void check_may_free() const;
-  /// The same before an object gives up an owning field, if those pointers lead to any.
+  /// The same before an object gives up an owning field, if any far pointer leads to one.
   void check_objects_may_disown() const;
   /// A container that is garbage until it has the name.
   Space& make_successor(const Migration& migration);
@@ -310,6 +317,7 @@ class Catalog final : public CatalogHooks {
 
   std::mutex mutex_;
   std::map<std::uint64_t, FreeOwned> owned_freers_;
+  std::atomic<EndNames> end_names_{nullptr};
   std::atomic<int> conversions_of_pointers_{0};
   std::atomic<int> conversions_of_pointers_to_owners_{0};
   std::atomic<int> chores_{0};

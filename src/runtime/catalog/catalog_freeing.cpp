@@ -193,11 +193,12 @@ void Catalog::finish() {
   if (!live_owning_temporaries().empty()) reach_pool(heap_, objects_);
 }
 
-// The next owner frees the temporaries themselves, but does not know their types.
+// The next owner frees the temporaries themselves, but does not know their types. What only
+// iterators have kept goes too.
 void Catalog::end_live_temporaries() noexcept {
   const ErrorsUnheard by_the_caller;
   const std::vector<std::shared_ptr<Space>> owning = live_owning_temporaries();
-  if (owning.empty()) return;
+  if (owning.empty() && end_names_ == nullptr) return;
   objects_.begin_ending();
   for (const std::shared_ptr<Space>& space : owning) space->begin_ending();
   const auto await_frees = [this] {
@@ -212,9 +213,14 @@ void Catalog::end_live_temporaries() noexcept {
       free_owned_or_leak(space->id(), *space);
       await_frees();
     }
+    if (const EndNames end_names = end_names_) {
+      end_names(heap_.id());
+      await_frees();
+    }
     heap_.save_all();
   } catch (...) {
-    leak_owned(owning.back()->id(), what_is_thrown());
+    owning.empty() ? pending_frees_.note_failure({}, what_is_thrown())
+                   : leak_owned(owning.back()->id(), what_is_thrown());
   }
 }
 
