@@ -6,10 +6,12 @@
 
 **Cause.** A read joins a fetch whose thread is held up, and starts it again in another lane. `ContainerStats::misses` counts the pair once, but `Fetcher::deliver` counts both answers, and the second as a demand miss. So `demand_misses` and `prefetches` can add up to more than the misses that they divide. 0.7.0 has the same lines. It was not run.
 
-**Fix. It is open.** The restart should take over the kind and the start of the first fetch, and only the answer that holds the slot should count. `kind` is read and written outside the slot's lock, and the count is on every miss's path, so the change needs a full run of the tests and a measurement.
+**Fix.** Under the slot's lock, a restart takes over the first fetch's kind and the time since which the object has been wanted, and marks that fetch. An answer is counted under the same lock, unless it is marked. `started` stays the restart's own, since freshness and timeouts go by it.
 
-**Test.** `ServingTest.KnownBugAFetchThatIsRestartedCountsTwice` forces it at `fetch.answered`, in 110 of 110 runs. The test that found it now waits for its prefetches before it reads, and expects the same figures. That takes this race out of it, and fixes nothing. It then passed 101 of 101 runs. Remove that wait with the fix.
+One more of the 108 repeats had counted two prefetches and two misses. By reading, that is a second race: until a container has had 4,096 accesses, all threads share one lane of counters, and two that delivered at once could lose an addition. That lane now adds atomically. It was not forced.
 
-**Not traced.** One more of the 108 repeats counted two prefetches and two misses.
+**Ruled out.** Counting only the first fetch needs no mark, but its thread is the one that is held up, so the count would come late. Counting only the answer that has the slot would lose the misses that a write overtakes.
 
-**Cost.** None yet.
+**Test.** `ServingTest.AFetchThatIsRestartedCountsOnce` forces it at `fetch.answered`, and fails without the fix. The test that found it no longer waits for its prefetches.
+
+**Cost.** Two stores to the fetch's own line, and two predictable branches, for each miss. It was not measured. A container's first 4,096 accesses pay two locked additions for each miss.

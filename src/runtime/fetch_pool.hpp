@@ -35,9 +35,11 @@ enum class FetchKind : std::uint8_t { kDemand, kPrefetch, kRuledOut };
 struct alignas(kCacheLineBytes) Fetch : client::Read {
   bool is_for_anyone() const { return hold.load() == Hold::kShared; }
   bool is_being_read() const { return hold.load() == Hold::kBeingRead; }
+  FetchKind counts_as() const { return kind.load(std::memory_order_relaxed); }
+  bool is_ruled_out() const { return counts_as() == FetchKind::kRuledOut; }
   Provenance provenance(bool has_its_slot) const {
     return {started, has_its_slot ? Provenance::Slot::kHeld : Provenance::Slot::kTaken,
-            kind == FetchKind::kRuledOut};
+            is_ruled_out()};
   }
   /// The only way out of `kOwn`, for its owner and for others.
   bool try_change_own_to(Hold next) {
@@ -62,7 +64,11 @@ struct alignas(kCacheLineBytes) Fetch : client::Read {
   Queue queue = Queue::kProbation;
   /// How many earlier fetches of its object were given up because a thread had stopped.
   std::atomic<std::uint8_t> restarts{0};
-  FetchKind kind = FetchKind::kDemand;
+  std::atomic<FetchKind> kind{FetchKind::kDemand};
+  /// Another has its slot, and counts in its place. The slot's lock guards it.
+  bool was_restarted = false;
+  /// When the first fetch started, if this is a restart.
+  Instant wanted_since;
   FetchEnd end;
 };
 static_assert(sizeof(Fetch) == 2 * kCacheLineBytes);

@@ -103,10 +103,7 @@ TEST_F(ServingTest, GivesEachRootsHitsMissesPrefetchesAndBytes) {
   const std::string before = scrape();
   EXPECT_EQ(resident - value(before, "root_resident_bytes", label), 10 * 32);
 
-  const std::uint64_t prefetches = heap.stats().total.prefetches;
   users.prefetch(std::array<std::uint64_t, 3>{0, 1, 2});
-  // A read that joins a prefetch can start it again, which the next test shows.
-  ASSERT_TRUE(eventually([&] { return heap.stats().total.prefetches == prefetches + 3; }));
   for (std::uint64_t key = 0; key < 5; ++key) users.get(key);
   users.put(4, 1);
   const std::string page = scrape();
@@ -124,8 +121,7 @@ TEST_F(ServingTest, GivesEachRootsHitsMissesPrefetchesAndBytes) {
   EXPECT_EQ(values(page, "program_miss_ratio").size(), 4U);
 }
 
-// It passes while the bug shows: journal/bugs/restarted-fetch-counts-twice.md.
-TEST_F(ServingTest, KnownBugAFetchThatIsRestartedCountsTwice) {
+TEST_F(ServingTest, AFetchThatIsRestartedCountsOnce) {
   Heap heap = Heap::open("test", options());
   Counts users = heap.root<Counts>("users");
   users.put(0, 7);
@@ -137,11 +133,17 @@ TEST_F(ServingTest, KnownBugAFetchThatIsRestartedCountsTwice) {
   const std::jthread ahead([&] { users.prefetch(std::array<std::uint64_t, 1>{0}); });
   answered.wait_until_reached();
   EXPECT_EQ(users.get(0), 7U);
+  const auto expect_one_prefetch = [&] {
+    const ContainerStats after = heap.stats().total;
+    EXPECT_EQ(after.misses, before.misses + 1);
+    EXPECT_EQ(after.prefetches, before.prefetches + 1);
+    EXPECT_EQ(after.demand_misses.count(), before.demand_misses.count());
+  };
+  expect_one_prefetch();
+  PauseGate discarded("fetch.discarded");
   answered.release();
-  EXPECT_TRUE(eventually([&] { return heap.stats().total.prefetches == before.prefetches + 1; }));
-  const ContainerStats after = heap.stats().total;
-  EXPECT_EQ(after.misses, before.misses + 1);
-  EXPECT_GT(after.demand_misses.count(), before.demand_misses.count());
+  discarded.wait_until_reached();
+  expect_one_prefetch();
 }
 
 TEST_F(ServingTest, AKeyThatIsKnownToBeAbsentIsNoMiss) {

@@ -58,12 +58,17 @@ struct alignas(kCacheLineBytes) Counters {
   }
   void count_answer(FetchKind kind, Duration time) {
     if (kind == FetchKind::kDemand) [[likely]] {
-      add_unshared<std::uint64_t>(demand_misses[MissTimes::bucket_of(time)], 1);
-      add_unshared(demand_ns, time.count());
+      add<std::uint64_t>(demand_misses[MissTimes::bucket_of(time)], 1);
+      add(demand_ns, time.count());
     } else if (kind == FetchKind::kPrefetch) {
-      add_unshared<std::uint64_t>(prefetches, 1);
-      add_unshared(prefetch_ns, time.count());
+      add<std::uint64_t>(prefetches, 1);
+      add(prefetch_ns, time.count());
     }
+  }
+  template <class Number>
+  void add(std::atomic<Number>& counter, Number amount) const {
+    is_for_all_threads ? void(counter.fetch_add(amount, std::memory_order_relaxed))
+                       : add_unshared(counter, amount);
   }
 
   std::atomic<std::uint64_t> accesses{0};
@@ -82,6 +87,7 @@ struct alignas(kCacheLineBytes) Counters {
   /// For the container's `ChangeGate`.
   std::atomic<std::uint64_t> gate_entries{0};
   std::atomic<std::uint64_t> gate_exits{0};
+  bool is_for_all_threads = false;
   std::atomic<std::uint64_t> prefetches{0};
   std::atomic<std::int64_t> prefetch_ns{0};
   std::array<std::atomic<std::uint64_t>, MissTimes::kBuckets> demand_misses{};
@@ -89,7 +95,7 @@ struct alignas(kCacheLineBytes) Counters {
 
 class SpaceCounters {
  public:
-  explicit SpaceCounters(Arena& arena) : arena_(arena) {}
+  explicit SpaceCounters(Arena& arena) : arena_(arena) { first_.is_for_all_threads = true; }
   SpaceCounters(const SpaceCounters&) = delete;
   SpaceCounters& operator=(const SpaceCounters&) = delete;
   ~SpaceCounters();

@@ -34,6 +34,15 @@ void assign_key(std::string& to, std::string_view key) {
   }
 }
 
+// Call it with the slot locked. The two count as one miss.
+[[gnu::cold]] void restart(Fetch& earlier, Fetch& next) {
+  const int restarts = std::min(earlier.restarts + 1, kMostCountedRestarts);
+  next.restarts.store(static_cast<std::uint8_t>(restarts), std::memory_order_relaxed);
+  if (const FetchKind kind = earlier.counts_as(); kind != FetchKind::kRuledOut) next.kind = kind;
+  next.wanted_since = earlier.wanted_since;
+  earlier.was_restarted = true;
+}
+
 }  // namespace
 
 Fetcher::Fetcher(CoreHeap& heap, Engine& engine)
@@ -89,13 +98,14 @@ void Fetcher::prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, cons
   fetch.follows_pointers = false;
   fetch.container = space.id();
   fetch.hash = object.hash;
-  fetch.started = now;
+  fetch.started = fetch.wanted_since = now;
+  fetch.was_restarted = false;
   assign_key(fetch.key, object.key);
   fetch.space = &space;
   fetch.most_bytes = static_cast<std::uint32_t>(std::min(object.most_bytes, kMaxObjectBytes));
   fetch.luck = Admission::luck_of(object.hash);
   const bool is_ahead = object.is_ahead || object.is_neighbour || object.was_hot;
-  fetch.kind = is_ahead ? FetchKind::kPrefetch : FetchKind::kDemand;
+  fetch.kind.store(is_ahead ? FetchKind::kPrefetch : FetchKind::kDemand, std::memory_order_relaxed);
 }
 
 // While a drop is unsaved, the pool has only objects that are gone.
@@ -104,7 +114,7 @@ bool Fetcher::is_ruled_out(Fetch& fetch) {
   const bool is_absent = store_.evicted.rules_out(store_.record_of(space.index()), fetch.hash) ||
                          space.drop_gate().unsaved_drops() != 0;
   if (!is_absent || heap_.outbox().has_failed()) return false;
-  fetch.kind = FetchKind::kRuledOut;
+  fetch.kind.store(FetchKind::kRuledOut, std::memory_order_relaxed);
   return true;
 }
 
@@ -191,8 +201,7 @@ void Fetcher::start_all(CoreSpace& space, std::span<const Wanted> objects, std::
       if (is_displaced || (earlier->is_for_anyone() && is_held_up(*earlier, now))) {
         if (!is_displaced) {
           start.outcome = Outcome::kRestarted;
-          const int restarts = std::min(earlier->restarts + 1, kMostCountedRestarts);
-          fetch.restarts.store(static_cast<std::uint8_t>(restarts), std::memory_order_relaxed);
+          restart(*earlier, fetch);
         }
         slot->store(content);
         return earlier->end.announce();

@@ -147,7 +147,7 @@ class Fetcher final : private client::ReadSink {
   void make_resident(std::span<const client::Answer> answers, Instant now);
   void deliver(std::span<const Arrival> arrivals, Instant now);
   /// False if the answer is no longer fresh.
-  bool try_put_in_index(const Arrival& arrival, Counters& counters);
+  bool try_put_in_index(const Arrival& arrival, Counters& counters, Instant now);
   /// Whoever waits for it starts another.
   void withdraw(Fetch& fetch);
   void fail(Fetch& fetch, std::exception_ptr error);

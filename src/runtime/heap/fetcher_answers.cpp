@@ -93,14 +93,12 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
     CoreSpace* const space = next->fetch->space;
     Counters& counters = space->counters(pins);
     std::int64_t not_indexed = 0;
-    const auto end = std::find_if(next, arrivals.end(),
-                                  [&](const Arrival& each) { return each.fetch->space != space; });
-    for (const Arrival& each : std::span(next, end))
-      counters.count_answer(each.fetch->kind, now - each.fetch->started);
-    for (; next != end; ++next) {
-      if (!try_put_in_index(*next, counters)) ++not_indexed;
+    for (; next != arrivals.end() && next->fetch->space == space; ++next) {
+      if (!try_put_in_index(*next, counters, now)) ++not_indexed;
     }
-    if (not_indexed != 0) counters.references -= not_indexed;
+    if (not_indexed == 0) continue;
+    pause_point("fetch.discarded");
+    counters.references -= not_indexed;
   }
   for (const Arrival& arrival : arrivals) prefetch_for_write(&arrival.fetch->end);
   for (const auto& [fetch, entry, exists, value] : arrivals) {
@@ -111,11 +109,12 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
 }
 
 [[gnu::always_inline]] inline bool Fetcher::try_put_in_index(const Arrival& arrival,
-                                                             Counters& counters) {
+                                                             Counters& counters, Instant now) {
   const Fetch& fetch = *arrival.fetch;
   Entry& entry = *arrival.entry;
   Index::Locked home(store_.index, fetch.hash);
   Index::Slot* slot = home.find_content(engine_.fetches().content_of(fetch));
+  if (!fetch.was_restarted) counters.count_answer(fetch.counts_as(), now - fetch.wanted_since);
   const CoreSpace& space = *fetch.space;
   if (!space.admits(entry) || !is_fresh(fetch.provenance(slot != nullptr), space.drop_gate()))
       [[unlikely]] {
@@ -123,7 +122,7 @@ void Fetcher::deliver(std::span<const Arrival> arrivals, Instant now) {
     Store::discard(entry);
     return false;
   }
-  FARHEAP_CHECK(slot != nullptr && !(arrival.exists && fetch.kind == FetchKind::kRuledOut));
+  FARHEAP_CHECK(slot != nullptr && !(arrival.exists && fetch.is_ruled_out()));
   const std::uint64_t content = store_.index.content_of(entry, fetch.hash);
   if (arrival.exists) space.count_resident(counters, entry);
   if (fetch.queue == Queue::kMain) home.ghosts().forget(fetch.hash);

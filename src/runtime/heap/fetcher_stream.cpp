@@ -35,7 +35,7 @@ void Fetcher::turn_to_stream(Fetch& fetch, std::size_t value_bytes) {
   if (value_bytes > fetch.most_bytes) return withdraw(fetch);
   ++stream_reads_;
   // It has its answer, and lacks only room or an error.
-  if (fetch.kind == FetchKind::kRuledOut) return on_stream_reply({.fetch = &fetch}, std::nullopt);
+  if (fetch.is_ruled_out()) return on_stream_reply({.fetch = &fetch}, std::nullopt);
   const StreamRead wanted{.fetch = &fetch, .value_bytes = value_bytes};
   if (value_bytes == 0) {
     engine_.background().keep_awake(heap_);  // A link may be trying its path.
@@ -84,7 +84,7 @@ void Fetcher::start_sized_reads() {
 }
 
 void Fetcher::read_stream(const StreamRead& read) {
-  FARHEAP_CHECK(read.fetch->kind != FetchKind::kRuledOut);
+  FARHEAP_CHECK(!read.fetch->is_ruled_out());
   const auto reply = [this, read](std::exception_ptr error, std::optional<std::string_view> value) {
     if (!error) return on_stream_reply(read, value);
     if (read.fetch->space->source().mirrors(read.fetch->key) && is_data_lost(error)) {
