@@ -116,7 +116,7 @@ farheap_bench_test(SmallCalls small-calls ${small} --servers 3 --entries 50000 -
 
 # The main job's faults again, with ordinary calls.
 farheap_bench_test(MainJobInTasks main-job ${small} ${short} --servers 3
-                   --rate tasks@2e4,tasks@max,tasks+far@2e4,tasks+failure@2e4)
+                   --rate tasks@2e4,tasks@max,sleeping-tasks+find-many@2e4,tasks+far@2e4,tasks+failure@2e4)
 farheap_bench_test(TasksOnLargeValues main-job ${small} ${short} --servers 3 --value 2KiB
                    --rate tasks+all-writes@2e4,tasks+pause@2e4)
 farheap_bench_test(TasksBesideASlowServer main-job ${small} ${short} --servers 3

@@ -88,6 +88,17 @@ TEST_F(JobTest, QueriesThatAreNeverStartedCountAsLate) {
   EXPECT_GE(result.tally.seconds.at(0).late, result.tally.unserved);
 }
 
+TEST_F(JobTest, AnOverloadComesFirstAndIsNotCounted) {
+  std::uint64_t made = 0;
+  const RunPlan plan{.query = [&](std::uint64_t) { ++made; },
+                     .accesses_per_s = 16'000,
+                     .length = 100ms,
+                     .overloaded_first = true};
+  const RunResult result = timed_run(store_, job_.crew(), plan);
+  EXPECT_NEAR(static_cast<double>(result.tally.latency.count()), 100, 50);
+  EXPECT_GT(made, 5000);  // At the run's own rate, there would have been 2,100.
+}
+
 TEST_F(JobTest, ALostRunIsCutShort) {
   const RunPlan plan{.query = [](std::uint64_t) { std::this_thread::sleep_for(1ms); },
                      .accesses_per_s = 1600,
@@ -157,6 +168,10 @@ TEST(RunListTest, ParsesRunsAndRefusesNonsense) {
   EXPECT_EQ(runs[1].companion.mix.workers, Workers::kPipelines);
   const Mix in_tasks = parse_runs("tasks+flat@max", usual)[0].companion.mix;
   EXPECT_TRUE(in_tasks.workers == Workers::kTasks && in_tasks.zipf == 0.8);
+  const Mix after = parse_runs("overload+sleeping-tasks+flat@2e6", usual)[0].companion.mix;
+  EXPECT_TRUE(after.overloaded_first && after.workers == Workers::kSleepingTasks &&
+              after.zipf == 0.8 && !in_tasks.overloaded_first);
+  EXPECT_THROW(parse_runs("flat+tasks@2e6", usual), InvalidArgument);
   for (const char* text : {"", "fast", "-1", "nan", "flap@1e6", "1e6,", "failure@search"}) {
     EXPECT_THROW(parse_runs(text, usual), InvalidArgument) << text;
   }

@@ -13,6 +13,7 @@ enum class Workers : std::uint8_t {
   kPipelines,        ///< On threads that poll, one for each core.
   kEventLoops,       ///< The same threads, each with an event loop that sleeps when it can.
   kTasks,            ///< The same threads, with a task for each query.
+  kSleepingTasks,    ///< The same threads, with tasks that are each asleep until they have a query.
   kPlainThreads,     ///< The same threads, with one query at a time.
   kSleepingThreads,  ///< A pool of unpinned threads, each asleep until it has a query.
 };

@@ -35,6 +35,8 @@ class FarheapStore : public Store {
   std::uint64_t resident_value_bytes() const override { return heap_.residency().value_bytes; }
 
  private:
+  void serve_in_order(Batch& batch, Checker& checker);
+
   /// The flush after a load under a cap of many gigabytes outlasts the default timeout.
   Heap heap_ = Heap::open("main-job", {.timeout = std::chrono::minutes(5)});
   Table table_ = heap_.root<Table>("table");

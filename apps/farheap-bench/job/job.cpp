@@ -102,6 +102,7 @@ RunResult Job::run(const Mix& mix, RunPlan plan) {
   plan.flush = mix.flush;
   plan.stalls = mix.stalls;
   plan.bursts = mix.bursts;
+  plan.overloaded_first = mix.overloaded_first;
   plan.seed = ++runs_;
   return timed_run(store_, crew_, plan);
 }

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <span>
+#include <utility>
 
 #include "farheap/errors.hpp"
 
@@ -22,6 +24,8 @@ std::vector<Companion> companions() {
       {.name = "main", .mix = piped()},
       {.name = "pipelines", .mix = piped()},
       {.name = "tasks", .mix = with(Workers::kTasks)},
+      {.name = "sleeping-tasks", .mix = with(Workers::kSleepingTasks)},
+      {.name = "find-many", .mix = with(Workers::kTasks, {.shape = Shape::kBatchInOrder})},
       {.name = "event-loops", .mix = with(Workers::kEventLoops)},
       {.name = "flat", .mix = piped({.zipf = 0.8})},
       {.name = "all-writes", .mix = piped({.zipf = 0.8, .write_share = 1})},
@@ -47,6 +51,29 @@ std::vector<Companion> companions() {
   };
 }
 
+Companion find_companion(std::string_view name) {
+  std::string names;
+  for (Companion& companion : companions()) {
+    if (companion.name == name) return std::move(companion);
+    names += fmt::format(" {}", companion.name);
+  }
+  throw InvalidArgument(fmt::format(R"(there is no companion "{}". Choose from:{})", name, names));
+}
+
+void apply_prefix(std::string_view prefix, Mix& mix) {
+  if (prefix == "overload") {
+    mix.overloaded_first = true;
+  } else if (prefix == "tasks" || prefix == "sleeping-tasks" || prefix == "plain-threads" ||
+             prefix == "sleeping-threads") {
+    mix.workers = find_companion(prefix).mix.workers;
+  } else {
+    throw InvalidArgument(
+        fmt::format(R"("{}+" cannot come before a companion. Choose from: overload tasks )"
+                    "sleeping-tasks plain-threads sleeping-threads",
+                    prefix));
+  }
+}
+
 RunRequest parse_run(const std::string& item, const Companion& usual) {
   const std::size_t at = item.find('@');
   const bool named = at != std::string::npos;
@@ -68,18 +95,13 @@ RunRequest parse_run(const std::string& item, const Companion& usual) {
 }  // namespace
 
 Companion Companion::named(std::string_view name) {
-  constexpr std::string_view kInTasks = "tasks+";
-  const bool is_in_tasks = name.starts_with(kInTasks);
-  std::string names;
-  for (Companion& companion : companions()) {
-    if (companion.name == name.substr(is_in_tasks ? kInTasks.size() : 0)) {
-      if (is_in_tasks) companion.mix.workers = Workers::kTasks;
-      companion.name = name;
-      return companion;
-    }
-    names += fmt::format(" {}", companion.name);
+  const std::vector<std::string> parts = absl::StrSplit(std::string(name), '+');
+  Companion companion = find_companion(parts.back());
+  for (const std::string& prefix : std::span(parts).first(parts.size() - 1)) {
+    apply_prefix(prefix, companion.mix);
   }
-  throw InvalidArgument(fmt::format(R"(there is no companion "{}". Choose from:{})", name, names));
+  companion.name = name;
+  return companion;
 }
 
 std::vector<RunRequest> parse_runs(const std::string& text, const Companion& usual) {

@@ -29,7 +29,8 @@ struct Companion {
     bool operator==(const Values&) const = default;
   };
 
-  /// "tasks+NAME" is that companion, in tasks. Throws `InvalidArgument`, listing the names.
+  /// "tasks+NAME" is that companion in tasks, and likewise for the other kinds of task and thread.
+  /// "overload+NAME" follows an overload. Throws `InvalidArgument`, listing the names.
   static Companion named(std::string_view name);
 
   std::string name;

@@ -20,6 +20,7 @@ struct Batch {
   static constexpr std::size_t kMaxKeys = 64;
   enum class Fetch : std::uint8_t {
     kTogether,  ///< The store may ask for all the keys at once.
+    kInOrder,   ///< Together, but the reads are made in order, and then the writes.
     kInTurn,    ///< No batch or prefetch call.
     kOnce,      ///< Together, as part of a pass over everything.
   };

@@ -23,14 +23,16 @@ using std::chrono::seconds;
 
 constexpr Duration kStallGap = std::chrono::milliseconds(250);
 constexpr Duration kStallLength = std::chrono::milliseconds(2);
+constexpr Duration kOverloadLength = seconds(2);
 
 // What the threads of one run share.
 struct Stage {
   Stage(const Crew& crew, const RunPlan& plan, Workers workers)
-      : arrivals(Clock::now(), plan.accesses_per_s / kKeysPerQuery, plan.bursts),
+      : arrivals(Clock::now() + (plan.overloaded_first ? kOverloadLength : Duration{}),
+                 plan.accesses_per_s / kKeysPerQuery, plan.bursts),
         crew(crew),
         plan(plan),
-        start(arrivals.next() + plan.lead_in),
+        start(arrivals.next() + (plan.overloaded_first ? Duration{} : plan.lead_in)),
         end(plan.event ? Instant::max() : start + plan.length),
         workers(workers) {}
 
@@ -60,6 +62,8 @@ class alignas(64) QueryThread {
           return run_in_event_loop();
         case Workers::kTasks:
           return run_in_tasks();
+        case Workers::kSleepingTasks:
+          return run_in_sleeping_tasks();
         case Workers::kPlainThreads:
           return run_in_turn();
         case Workers::kSleepingThreads:
@@ -85,6 +89,9 @@ class alignas(64) QueryThread {
 
  private:
   bool open_loop() const { return stage_.plan.accesses_per_s > 0; }
+  bool is_flat_out(Instant now) const {
+    return !open_loop() || (stage_.plan.overloaded_first && now < stage_.start);
+  }
 
   // Each start keeps this thread from the visits that others have sent it. So it leaves most of a
   // burst to them, unless they are behind too. See journal/turns.md.
@@ -94,7 +101,7 @@ class alignas(64) QueryThread {
     constexpr Duration kWaitForEachMore = std::chrono::microseconds(12);
     const int more = starts + 1 - kUsualStartsInTurn;
     return starts < kMostStartsInTurn &&
-           (!open_loop() || more <= 0 || now - next_seen_ > more * kWaitForEachMore);
+           (is_flat_out(now) || more <= 0 || now - next_seen_ > more * kWaitForEachMore);
   }
 
   void run_in_line() {
@@ -118,7 +125,7 @@ class alignas(64) QueryThread {
     const std::unique_ptr<QueryLine> line =
         stage_.plan.open_line([this](const QueryTimes& times) { record(times); });
     if (!line) return run_in_tasks();
-    while (!over(Clock::now()) && admit(open_loop() ? Instant::max() : Clock::now())) {
+    while (admit_next()) {
       line->run_until(due_);
       line->start(random_.next(), {due_, Clock::now()});
       tally_.most_in_progress = std::max(tally_.most_in_progress, line->in_progress());
@@ -131,7 +138,7 @@ class alignas(64) QueryThread {
     TaskGroup tasks;
     for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
       if (tasks.running() < stage_.crew.tasks && admit(now)) {
-        tasks.spawn([this] { serve(); });
+        tasks.spawn([this] { serve({due_, admitted_}); });
         tally_.most_in_progress = std::max(tally_.most_in_progress, tasks.running());
       } else if (!tasks.poll()) {
         rest();
@@ -142,9 +149,24 @@ class alignas(64) QueryThread {
     if (failure_) std::rethrow_exception(failure_);
   }
 
+  void run_in_sleeping_tasks() {
+    TaskGroup tasks;
+    for (unsigned i = 0; i < stage_.crew.tasks; ++i) {
+      tasks.spawn([this] {
+        while (!failure_ && admit_next()) {
+          const Instant due = due_;
+          sleep_until(due);
+          serve({due, Clock::now()});
+        }
+      });
+    }
+    tasks.wait();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
   void run_in_turn() {
     for (Instant now = Clock::now(); !over(now); now = Clock::now()) {
-      admit(now) ? serve() : rest();
+      admit(now) ? serve({due_, admitted_}) : rest();
       if (failure_) std::rethrow_exception(failure_);
     }
   }
@@ -153,10 +175,9 @@ class alignas(64) QueryThread {
   void run_between_sleeps() {
     pin_thread(stage_.crew.all_cpus);
     ::prctl(PR_SET_TIMERSLACK, 1);
-    while (!over(Clock::now()) && admit(open_loop() ? Instant::max() : Clock::now())) {
+    while (admit_next()) {
       std::this_thread::sleep_until(due_);
-      admitted_ = Clock::now();
-      serve();
+      serve({due_, Clock::now()});
       if (failure_) std::rethrow_exception(failure_);
     }
   }
@@ -176,7 +197,7 @@ class alignas(64) QueryThread {
   // Takes the next query if it is due, and leaves its times for `serve`.
   bool admit(Instant now) {
     due_ = admitted_ = now;
-    if (!open_loop()) return true;
+    if (is_flat_out(now)) return true;
     const Instant end = stage_.end.load(std::memory_order_relaxed);
     const std::optional<Instant> due = stage_.arrivals.take(std::min(now, end), gap_, next_seen_);
     if (!due) return false;
@@ -185,8 +206,13 @@ class alignas(64) QueryThread {
     return true;
   }
 
-  void serve() {
-    const QueryTimes times{due_, admitted_};
+  // The same, however far off it is. False once the run is over.
+  bool admit_next() {
+    const Instant now = Clock::now();
+    return !over(now) && admit(is_flat_out(now) ? now : Instant::max());
+  }
+
+  void serve(const QueryTimes& times) {
     try {
       stage_.plan.query(random_.next());
     } catch (...) {
@@ -284,7 +310,7 @@ StoreCounters since(const StoreCounters& before, const StoreCounters& now) {
 }  // namespace
 
 RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
-  const bool no_tasks = plan.workers <= Workers::kTasks && !store.yields();
+  const bool no_tasks = plan.workers <= Workers::kSleepingTasks && !store.yields();
   Stage stage(crew, plan, no_tasks ? Workers::kPlainThreads : plan.workers);
   const unsigned count = plan.workers == Workers::kSleepingThreads ? crew.sleepers : crew.threads;
   QueryThreads threads;
@@ -302,7 +328,8 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
     finished = Clock::now();
   });
   std::future<Duration> flushes = std::async(std::launch::async, [&] {
-    return plan.flush ? flush_each_second(store, stage.start, queries) : Duration{};
+    const Instant first = stage.start - seconds(plan.overloaded_first ? 1 : 0);
+    return plan.flush ? flush_each_second(store, first, queries) : Duration{};
   });
   std::future<void> event = std::async(std::launch::async, [&] {
     if (plan.event) run_event(stage);

@@ -36,6 +36,8 @@ struct RunPlan {
   bool stalls = false;
   /// As for `Arrivals`.
   bool bursts = false;
+  /// Whether the lead-in is two seconds flat out, with their flushes. No pause follows it.
+  bool overloaded_first = false;
   std::uint64_t seed = 0;
   /// Runs on a thread of its own, from the start. The run goes on until it has returned.
   std::function<void()> event;

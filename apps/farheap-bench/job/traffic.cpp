@@ -13,8 +13,9 @@ Traffic::Traffic(Store& store, Checker& checker, const Mix& mix)
 
 void Traffic::query(std::uint64_t seed) const {
   Random random(seed);
-  if (shape_ == Mix::Shape::kBatch) {
-    access(random, kKeysPerQuery, Batch::Fetch::kTogether);
+  if (rounds() == 1) {
+    access(random, kKeysPerQuery,
+           shape_ == Mix::Shape::kBatch ? Batch::Fetch::kTogether : Batch::Fetch::kInOrder);
     return;
   }
   const Batch::Fetch fetch =

@@ -18,6 +18,8 @@ inline constexpr std::size_t kKeysPerQuery = 16;
 struct Mix {
   enum class Shape : std::uint8_t {
     kBatch,
+    /// The same keys, with the reads in one call that takes them in order, and then the writes.
+    kBatchInOrder,
     /// Four rounds of four plain dereferences. A round's keys depend on the last round's values.
     kDependent,
     /// The same, with each dereference of a round in a task of its own.
@@ -33,6 +35,7 @@ struct Mix {
   bool flush = true;
   bool stalls = false;
   bool bursts = false;
+  bool overloaded_first = false;
 };
 
 /// Thread-safe.
@@ -44,7 +47,7 @@ class Traffic {
   void query(std::uint64_t seed) const;
 
   // For those that make queries in steps.
-  std::size_t rounds() const { return shape_ == Mix::Shape::kBatch ? 1 : kRounds; }
+  std::size_t rounds() const { return shape_ <= Mix::Shape::kBatchInOrder ? 1 : kRounds; }
   /// An access's rank, and whether it writes.
   std::pair<std::uint64_t, bool> draw(Random& random) const {
     const std::uint64_t rank = zipf_.draw(random);

@@ -35,10 +35,11 @@ class MainJob : public Scenario {
               "runs each after one load");
     flags.add("--search", search_, "Find the highest rate within the budget (the default)");
     flags.add("--companion", companion_,
-              "main, tasks, flat, all-writes, write-bursts, mixed-sizes, dependent, "
-              "dependent-tasks, dependent-batches, "
+              "main, tasks, sleeping-tasks, find-many, flat, all-writes, write-bursts, "
+              "mixed-sizes, dependent, dependent-tasks, dependent-batches, "
               "plain-threads, sleeping-threads, far, no-flush, failure, pause, stutter, "
-              "slow-link or rolling-restart. tasks+NAME runs one in tasks");
+              "slow-link or rolling-restart. tasks+NAME runs one in tasks, and so on for the other "
+              "kinds of task and thread. overload+NAME runs it straight after an overload");
     declare_load(flags, options_);
     flags.add("--seconds", options_.seconds, "The length of a run");
     flags.add("--probe-seconds", options_.probe_seconds, "The length of a search's probes");
