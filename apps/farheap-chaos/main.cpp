@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <filesystem>
 
 #include "base/random_id.hpp"
@@ -60,7 +61,11 @@ int conclude(const std::filesystem::path& folder, Report report) {
   for (const std::string& example : report.examples) fmt::print("{}\n", example);
   if (report.violations() != 0) fmt::print("The histories and logs are in {}\n", folder.string());
   fmt::print("{}\n", report.json());
-  return report.violations() == 0 ? 0 : kViolated;
+  if (report.violations() == 0) return 0;
+  (void)std::fflush(stdout);
+  fmt::print(stderr, "farheap-chaos: {} violations, such as {}\n", report.violations(),
+             report.examples.at(0));
+  return kViolated;
 }
 
 int run_and_check(RunOptions options, void (*run)(const RunOptions&, Report&)) {

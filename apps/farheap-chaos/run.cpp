@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/units.hpp"
 #include "cluster/memory_groups.hpp"
@@ -67,8 +68,13 @@ void keep_logs(const cluster::LocalCluster& pool, const std::filesystem::path& f
   }
 }
 
+// Side by side, since these last audits are most of a short run's time.
 void finish(const Clients& clients) {
-  for (const auto& client : clients) client->finish(kRecoveryLimit);
+  std::vector<std::future<void>> audits;
+  audits.reserve(clients.size());
+  for (const auto& client : clients)
+    audits.push_back(std::async(std::launch::async, [&client] { client->finish(kRecoveryLimit); }));
+  for (std::future<void>& audit : audits) audit.get();
 }
 
 // What this process asks of the pool can fail too, and the histories must still be judged.

@@ -27,3 +27,5 @@ What is left is loading the data and checking it, at about 200 µs an object.
 **Cost.** Under a sanitizer, fewer accesses are checked during the warm-up, and `features` repeats each call less often.
 
 **A wrong guess.** The audits of `farheap-chaos` looked like lone round trips too. They already keep 32 reads in flight, and their profile under TSan is flat.
+
+**The chaos tests** had not failed, but the slowest took 463 of its 600 s while the host stole CPU. `catches` now runs the episodes that it still needs side by side, and a run's last audits overlap. Seeds, faults and checks are as they were. Under TSan, on three cores with other work, `Catches.one-ack` then took 96 s and `ShortRun` 121 s.

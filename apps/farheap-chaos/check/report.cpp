@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "base/units.hpp"
@@ -36,6 +37,8 @@ std::string_view name_of(Violation violation) {
 }
 
 void Report::add(Violation violation, std::string_view detail) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   if (++counts[violation] > kExamplesOfEachKind) return;
   examples.push_back(fmt::format("{}: {}", name_of(violation), detail));
 }

@@ -43,6 +43,7 @@ enum class Violation : std::uint8_t {
 std::string_view name_of(Violation violation);
 
 struct Report {
+  /// Several threads may add at once.
   void add(Violation violation, std::string_view detail);
   /// Adds what a check of histories found.
   void merge(const Report& other);
