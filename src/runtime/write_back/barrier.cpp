@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <mutex>
 #include <utility>
 
 #include "base/check.hpp"
+#include "base/pause_point.hpp"
 #include "base/uncancellable.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/tasks/scheduler.hpp"
@@ -166,20 +168,52 @@ void Barrier::run_rounds() {
 }
 
 void Barrier::run(Round& round) {
-  const Flush& wanted = round.flush;
+  if (round.flush.scope == Scope::kContainer) return run_for_containers(round);
   try {
-    if (wanted.scope == Scope::kEverything) {
-      save_heap(round);
-    } else if (wanted.scope == Scope::kContainer) {
-      pass_over_dirty(wanted, round.unsaved);
-    } else {
-      save_writes(wanted);
-    }
+    round.flush.scope == Scope::kEverything ? save_heap(round) : save_writes(round.flush);
   } catch (...) {
     round.error = std::current_exception();
   }
-  if (wanted.container != nullptr) wanted.container->count_references(-1);
   round.end();
+}
+
+// A pass looks at all that is dirty, so one for each of many containers would take time in the
+// square of their number. Each caller still gets only its own leftovers, and so waits for no guard
+// in another container.
+void Barrier::run_for_containers(Round& first) {
+  const std::vector<std::shared_ptr<Round>> sharers = take_rounds_of_containers();
+  pause_point("containers.pass_due");
+  const auto for_each_round = [&](const auto& visit) {
+    visit(first);
+    for (const auto& round : sharers) visit(*round);
+  };
+  std::exception_ptr error;
+  try {
+    ObjectList unsaved(listed_);
+    pass_over_dirty(first.flush, unsaved, sharers);
+    while (!unsaved.empty()) {
+      const ListedObject object = unsaved.pop();
+      for_each_round([&](Round& round) {
+        if (round.flush.container == object.container) round.unsaved.push(object);
+      });
+    }
+  } catch (...) {
+    error = std::current_exception();
+  }
+  for_each_round([&](Round& round) {
+    round.error = error;
+    round.flush.container->count_references(-1);
+    round.end();
+  });
+}
+
+std::vector<std::shared_ptr<Barrier::Round>> Barrier::take_rounds_of_containers() {
+  const auto is_wanted = [](const auto& round) { return round->flush.scope == Scope::kContainer; };
+  std::vector<std::shared_ptr<Round>> taken;
+  const std::lock_guard lock(lock_);
+  std::ranges::copy_if(rounds_, std::back_inserter(taken), is_wanted);
+  std::erase_if(rounds_, is_wanted);
+  return taken;
 }
 
 // The caller of an unguarded round does its own waiting.

@@ -3,6 +3,7 @@
 // One background task runs a heap's barriers, one after another, and callers that arrive together
 // share one. A barrier makes a single pass over what is dirty, so it ends under constant writes.
 // Whoever flushes one container leaves only such a pass to that task, and does its own waiting.
+// Containers that are waiting for theirs share one pass.
 //
 // While the program's threads take turns on every core, they do the pass. The task and its callers
 // then sleep, since each look that they took would preempt one of those threads.
@@ -17,6 +18,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -150,6 +152,8 @@ class Barrier {
   void sleep_while_others_save(Round& round);
   void run_rounds();
   void run(Round& round);
+  void run_for_containers(Round& first);
+  std::vector<std::shared_ptr<Round>> take_rounds_of_containers();
   void save_writes(const Flush& wanted);
   std::shared_ptr<Round> take_round_that_may_pass(bool waits_for_guard);
   void note_first_plain_write();
@@ -163,7 +167,8 @@ class Barrier {
   // In barrier_saving.cpp. They only fill the outbox.
   void save_dirty(const Flush& wanted);
   /// It lists in `unsaved` those that have moved, or are being written.
-  void pass_over_dirty(const Flush& wanted, ObjectList& unsaved);
+  void pass_over_dirty(const Flush& wanted, ObjectList& unsaved,
+                       std::span<const std::shared_ptr<Round>> sharers = {});
   DirtyPass::Duty duty_at(Instant now);
   bool has_moved();
   void save_some_moved(ObjectList& later);

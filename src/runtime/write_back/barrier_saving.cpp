@@ -39,11 +39,16 @@ DirtyPass::Duty Barrier::duty_at(Instant now) {
   return is_paced ? DirtyPass::Duty::kWhatIsDue : DirtyPass::Duty::kEverything;
 }
 
-void Barrier::pass_over_dirty(const Flush& wanted, ObjectList& unsaved) {
+void Barrier::pass_over_dirty(const Flush& wanted, ObjectList& unsaved,
+                              std::span<const std::shared_ptr<Round>> sharers) {
   ObjectList later(listed_);
   {
     std::unique_lock alone(pass_mutex_, std::defer_lock);
     wait_for([&] { return alone || alone.try_lock(); });
+    for (const auto& round : sharers) round->flush.container->set_shares_pass(true);
+    const absl::Cleanup stop_sharing = [&] {
+      for (const auto& round : sharers) round->flush.container->set_shares_pass(false);
+    };
     const bool saves_erasures = wanted.scope == Scope::kObjectsAndErasures;
     pass_.start(wanted.container,
                 saves_erasures ? DirtyPass::Extra::kErasures : DirtyPass::Extra::kNothing,

@@ -99,7 +99,7 @@ SavedContainer& DirtyPass::container_of(const Entry& entry) const {
 
 bool DirtyPass::wants(const SavedContainer& container) const {
   const SavedContainer* only = only_;
-  return only != nullptr ? only == &container : container.is_flushed();
+  return only != nullptr ? only == &container || container.shares_pass() : container.is_flushed();
 }
 
 bool DirtyPass::wants(const Entry& entry) const {

@@ -37,7 +37,7 @@ class DirtyPass {
             std::function<void()> wake_task);
 
   // For the barrier's task.
-  /// For one container, or with null for all that are flushed.
+  /// For one container and those that share its pass, or with null for all that are flushed.
   void start(const SavedContainer* only, Extra extra, Instant now);
   /// Compares its progress with its schedule, and borrows room if it is behind that or its pace.
   void revise_pressure(Instant now);

@@ -1,6 +1,7 @@
 // What a barrier needs of the containers whose objects it saves. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -32,9 +33,13 @@ class SavedContainer : public EntryOwner {
   virtual void on_erasure_released() = 0;
 
   SaveRequests& save_requests() { return save_requests_; }
+  /// Whether a pass for another container is to save this one too.
+  bool shares_pass() const { return shares_pass_; }
+  void set_shares_pass(bool shares) { shares_pass_ = shares; }
 
  private:
   SaveRequests save_requests_;
+  std::atomic<bool> shares_pass_{false};
 };
 
 }  // namespace farheap::runtime
