@@ -104,6 +104,7 @@ TEST_F(PlainPointersTest, SoItDoesBesideManyMovesOfOwningFields) {
   auto jobs = heap().root<Queue<Owner>>("jobs");
   for (int job = 0; job < 1000; ++job) jobs.push_back({make_unique<int>(heap(), job)});
   store_new_object(heap()).free();
+  skip(1h + 1s, /*from=*/1h);  // So the free stays young, however long the moves take.
   while (const auto job = jobs.pop_front()) job->owned.load();
   wait_until([&] { return !core(heap()).barrier().is_running(); });
   index().erase(1);
