@@ -14,8 +14,10 @@ csv.hpp hints that the guard also covers such text, but the manual's advice and 
 columns_in (header.cpp) trims even a quoted name, and is_text_by_its_quotes (inference.cpp) ignores quotes under a quoted name.
 Shows every time. The control sets guard_formulas = true on both sides.
 
-**A fix to try.** Keep the spaces of a quoted name, and have the reader throw, naming `types`, or give a note, for such a column.
+**Fix.** With `guard_formulas = false`, the reader asks whether `write_csv` could have written the header: no name has quotes that it does not need. If so, a quoted name keeps its spaces. And a column whose cells all have quotes, and look like numbers, times or bools, is an error that names `types`, unless the quotes already make it text.
 
-**Fix.** None yet.
+**Ruled out.** Loading such a column as text would change, in silence, a spreadsheet's column of `"1,234"`. Refusing to write it would leave no way to give it to pandas.
 
-**Test.** `tests/known_bugs/csv-for-pandas-reads-back-with-other-types-and-names`, which is expected to fail.
+**Test.** `CsvRoundTripTest.TextWithNoGuardsReadsBackOrNamesTheOptionThatItNeeds`, which fails without the fix.
+
+**Cost.** Another program's file with such a column now needs `types`, but only if it is read with `guard_formulas = false`. An empty name still becomes `column_N`, as the manual says.

@@ -186,6 +186,28 @@ TEST_F(CsvRoundTripTest, NoApostropheIsAddedUnlessAsked) {
   EXPECT_EQ(written(schema, {{"-"}, {"-5"}, {"'=1"}, {"a=b"}}), "a\n-\n-5\n'=1\na=b\n");
 }
 
+TEST_F(CsvRoundTripTest, TextWithNoGuardsReadsBackOrNamesTheOptionThatItNeeds) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"Section, clause", "1.10"}, {"2023", "true"}, {"a", "1,234"}, {"a", "2023-01-19 13:05"}};
+  for (const auto& [name, cell] : cases) {
+    const Schema schema = {{name, kString}, {"Amount ", kInt64}};
+    const Table table = {{cell, std::int64_t{5}}};
+    const std::string text = written(schema, table, {.guard_formulas = false});
+    CsvReadOptions options{.guard_formulas = false};
+    options.trust_header = true;
+    auto back = heap().temporary<DataFrame>();
+    EXPECT_THAT(refusal([&] { append(back, text, options); }), ::testing::HasSubstr("`types`"));
+    options.types = {{name, kString}};
+    back = heap().temporary<DataFrame>();
+    append(back, text, options);
+    EXPECT_TRUE(back.schema() == schema) << text;
+    EXPECT_TRUE(same_rows(table_of(back), table));
+  }
+  auto all_quoted = heap().temporary<DataFrame>();
+  append(all_quoted, "\"a, b\",\"c\",\"d \"\n\"1\",\"2\",\"3\"\n", {.guard_formulas = false});
+  EXPECT_TRUE((all_quoted.schema() == Schema{{"a, b", kInt64}, {"c", kInt64}, {"d", kInt64}}));
+}
+
 TEST_F(CsvRoundTripTest, AReplacedFileKeepsItsGroup) {
   const auto path = pool().folder() / "pay.csv";
   std::ofstream(path) << "old";

@@ -46,22 +46,29 @@ std::vector<CsvColumn> columns_in(const Record& header, const CsvReadOptions& op
   std::vector<CsvColumn> columns;
   const bool unguarded = std::ranges::all_of(
       header.cells, [&](std::string_view text) { return places.contains(std::string(text)); });
+  bool may_lack_guards = !options.guard_formulas.value_or(true);
+  for (std::size_t cell = 0; cell < header.size(); ++cell)
+    may_lack_guards = may_lack_guards && quotes_of_name(header, cell) != NameQuotes::kNeedless;
   for (std::size_t cell = 0; cell < header.size(); ++cell) {
     const std::string_view text = header.cells[cell];
     const bool looks_guarded = text.starts_with('\'') && may_guard_name(text);
     const std::string_view bare =
         looks_guarded ? without_guard(text, header.is_quoted(cell)) : text;
-    std::string name(trim(text));
+    std::string name(may_lack_guards && header.is_quoted(cell) ? text : trim(text));
     if (name.empty()) name = fmt::format("column_{}", cell + 1);
     // The frame's own names are known with or without their guards.
     if (const std::string known(unguarded ? text : bare); places.contains(known)) {
       name = known;
     } else if (places.contains(std::string(text))) {
       name = text;
+    } else if (places.contains(std::string(trim(text))) && may_lack_guards) {
+      name = trim(text);
     } else if (looks_guarded && removes_guard(text, header.is_quoted(cell), header.line, options)) {
       name = bare;
     }
-    columns.push_back({.name = std::move(name), .name_quotes = quotes_of_name(header, cell)});
+    columns.push_back({.name = std::move(name),
+                       .name_quotes = quotes_of_name(header, cell),
+                       .may_lack_guards = may_lack_guards});
   }
   number_repeats(columns);
   return columns;

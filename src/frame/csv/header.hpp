@@ -21,6 +21,8 @@ struct CsvColumn {
   std::optional<ColumnType> type;
   std::shared_ptr<const TimeFormat> time_format;
   NameQuotes name_quotes = NameQuotes::kNoHeader;
+  /// `write_csv` may have written the file, and left out the guards that would mark its text.
+  bool may_lack_guards = false;
   /// It is the last, and each of the first rows has a delimiter after it that the header lacks.
   bool ends_with_delimiter = false;
   /// Its cell in the first row, if that is text and the next rows have values of one kind.

@@ -60,6 +60,12 @@ class ColumnJudge {
     if (is_text_by_its_quotes()) {
       return keep_text(Reading::kBlank, "has quotes and the column's name has none", notes);
     }
+    if (column_.may_lack_guards && is_quoted_value()) {
+      const Tally::Witness& cell = tally_.witness_against(set_of(Reading::kBlank));
+      throw_at_line(cell.line, fmt::format("{:?} in the column {:?} may be text, since every cell "
+                                           "has quotes; give the column's type in `types`",
+                                           cell.text, column_.name));
+    }
     // A format such as "%Y%m%d" outranks the number that it looks like.
     if (may_be(set_of(Reading::kTime))) return Reading::kTime;
     if (may_be(kTimeReadings)) {
@@ -98,9 +104,13 @@ class ColumnJudge {
   }
 
   bool is_text_by_its_quotes() const {
+    return is_quoted_value() && column_.name_quotes == NameQuotes::kNone &&
+           tally_.has_needless_quotes();
+  }
+  /// Whether no option gives its type, and its cells all have quotes and could be more than text.
+  bool is_quoted_value() const {
     const bool has_format = column_.time_format && may_be(kTimeReadings);
-    return !column_.type && !has_format && column_.name_quotes == NameQuotes::kNone &&
-           tally_.allows(Reading::kQuoted) && tally_.has_needless_quotes() &&
+    return !column_.type && !has_format && tally_.allows(Reading::kQuoted) &&
            !tally_.first_null_word() && may_be(kNumberReadings | kTimeReadings | kBoolReadings);
   }
 
