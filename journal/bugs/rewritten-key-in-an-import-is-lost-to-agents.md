@@ -6,11 +6,13 @@
 
 **Cause.** The session refuses an agent's call by the key's old shard, without asking whether the key exists.
 
-The same test gave three leads, which have no test of their own. A frame whose absent record of a reservation lay in a lost shard refuses appends. A flush after a `clear` threw `DataLost`.
-And `Rebuild::may_succeed` sees no lost shard, so a recount that met a loss is tried again whenever it is needed.
+The same test gave two more. A frame whose absent record of a reservation lay in a lost shard refused appends. And a flush after a cache's `clear` threw `DataLost`, though no write had gone to a lost shard.
 
-**Fix.** None yet. One to try: fetch such keys, and run the local agent on them.
+**Fix.** A call on keys that the import may lack runs here, as one that a server hands back does. A read then finds the key, or throws `DataLost` if it is absent.
+An append goes on without the reservation, whose groups no header counts. A cache's `clear` reports a lost write only if one of this heap's own shards is lost.
 
-**Test.** `LossyExport.KnownBugItsImportRefusesAgents*`.
+**Test.** `LossyExport.ItsImportServesWhatIsWrittenAgain`. It failed at `read_part` without the first fix, and at the flush without the last. It was not run with only the frame's fix left out.
 
-**Tried and failed.** No fix has been tried.
+**Cost.** Such a call fetches its objects whole, one after another. Other heaps pay nothing.
+
+**What it leaves,** by reading. A value too large for the budget still gets `DataLost` from an agent. And `Rebuild::may_succeed` sees no lost shard, so a recount that met a loss is tried again whenever it is needed.

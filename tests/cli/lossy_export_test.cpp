@@ -206,8 +206,7 @@ TEST_F(LossyExport, WhatItsImportWritesIsSound) {
   EXPECT_THAT(open_small_heap("copy").root_names(), ::testing::IsEmpty());
 }
 
-// It passes while the bug shows: journal/bugs/rewritten-key-in-an-import-is-lost-to-agents.md.
-TEST_F(LossyExport, KnownBugItsImportRefusesAgentsForKeysThatWereWrittenAgain) {
+TEST_F(LossyExport, ItsImportServesWhatIsWrittenAgain) {
   store_and_lose_shards();
   copy("test", "copy");
   Heap open = open_small_heap("copy");
@@ -216,10 +215,42 @@ TEST_F(LossyExport, KnownBugItsImportRefusesAgentsForKeysThatWereWrittenAgain) {
 
   open = open_small_heap("copy");
   const auto map = open.root<Numbers>("map");
-  const auto read_parts = [&] {
-    for (int key = 0; key < kKeys; ++key) EXPECT_EQ(read_part(map, key, 0, 1), "\x07");
+  for (int key = 0; key < kKeys; ++key) ASSERT_EQ(read_part(map, key, 0, 1), "\x07");
+  const auto read_absent_parts = [&] {
+    for (int key = kKeys; key < 2 * kKeys; ++key) EXPECT_FALSE(read_part(map, key, 0, 1));
   };
-  EXPECT_THROW(read_parts(), DataLost);
+  EXPECT_THROW(read_absent_parts(), DataLost);
+
+  const auto if_readable = [](const auto& read, const auto& write) {
+    try {
+      read();
+    } catch (const DataLost&) {
+      return;
+    }
+    EXPECT_NO_THROW(write());
+  };
+  const std::vector<std::int64_t> numbers(1000, 7);
+  for (int root = 0; root < kSmallRoots; ++root) {
+    const auto frame = [&] { return open.root<DataFrame>("frame" + std::to_string(root)); };
+    const auto append = [&] {
+      auto more = open.temporary<DataFrame>(frame().schema());
+      for (const std::int64_t number : numbers) more.append_row({number});
+      frame().append(more);
+      EXPECT_EQ(frame().to_batch().size(), numbers.size() + 1);
+    };
+    if_readable([&] { frame().head(1); }, append);
+  }
+  EXPECT_NO_THROW(open.flush());
+
+  const auto clear = [&]<class Root>(Root root) {
+    SCOPED_TRACE(typeid(Root).name());
+    if_readable([&] { root.clear(); }, [&] { open.flush(); });
+  };
+  clear(open.root<Numbers>("map"));
+  clear(open.root<Texts>("tree"));
+  clear(open.root<Vector<std::string>>("texts"));
+  clear(open.root<List<int>>("list"));
+  clear(open.root<Cache<int, int>>("cache", kMiB));
 }
 
 }  // namespace

@@ -245,7 +245,11 @@ class OpenCache final : public CacheCore,
       drop_cut_off();
     } catch (const DataLost&) {
       clear_met_loss_ = true;
-      if (unwrap(space()).is_flushed()) unwrap(space()).heap().note_lost_write();
+      runtime::Space& objects = unwrap(space());
+      // The entries that an imported heap lacks cannot come back, so they need no erasure.
+      const bool is_inherited =
+          !objects.heap().lost_shards().any() && runtime::may_lack_keys(objects);
+      if (objects.is_flushed() && !is_inherited) objects.heap().note_lost_write();
     } catch (const runtime::OversizeObject&) {
       throw;
     } catch (const BudgetExceeded& error) {

@@ -62,7 +62,16 @@ void put_header(const ObjectSpace& frame, std::string_view bytes, const QuerySto
 }
 
 void erase_lost_append(const ObjectSpace& space, const Extent& stored) {
-  ReadPin pin = space.read(kReservationKey);
+  ReadPin pin;
+  try {
+    pin = space.read(kReservationKey);
+  } catch (const DataLost&) {
+    // An imported heap may lack it. No header counts those groups, so they only take up room.
+    const runtime::Space& frame = unwrap(space);
+    if (runtime::is_in_lost_shard(frame, kReservationKey) ||
+        !runtime::may_be_lost(frame, kReservationKey))
+      throw;
+  }
   if (!pin) return;
   const auto reserved = Stored<std::uint64_t>::load(pin.bytes());
   pin.reset();

@@ -137,8 +137,19 @@ class AgentCalls {
     Pending<client::AgentPage> page;
   };
 
+  // A server would skip a key that an imported heap has lost. A read knows whether it is there.
+  bool must_run_here(const Work& work) const {
+    const InheritedLosses& losses = space_.heap().catalog().inherited_losses();
+    const auto may_be_lost = [&](const std::string& key) {
+      return losses.affect(space_.id(), key, /*is_mirrored=*/false);
+    };
+    return local_ != nullptr && !work.was_handed_back && losses.affect(space_.id()) &&
+           std::ranges::any_of(work.keys, may_be_lost);
+  }
+
   void send(Work work) {
     const Call& call = calls_.emplace_back(Call{std::move(work)});
+    if (must_run_here(call.work)) return call.page.callback()(nullptr, {.handed_back = true});
     const bool pages_keys = memory_ && !call.work.keys.empty();
     space_.heap().session().call_agent(
         {.container = space_.id(),
