@@ -1,8 +1,8 @@
 # A destructor whose flush fails cuts a cache's `clear` short
 
-**Open.** Found by [the program simulator](../release-check-0.7-program-seeds.md), in one of 2,000 seeds with `--exits`. By reading, 0.6.0 has it too.
+**Found by** [the program simulator](../release-check-0.7-program-seeds.md), in one of 2,000 seeds with `--exits`. By reading, 0.6.0 has it too.
 
-**How it shows.** Every server is paused, and a `Heap` is destroyed while another thread is in `Cache::clear`. The last flush fails, and says that writes may be lost.
+**How it showed.** Every server is paused, and a `Heap` is destroyed while another thread is in `Cache::clear`. The last flush fails, and says that writes may be lost.
 The `clear` then throws `UsageError`, which promises that nothing has changed. But its entries had already stopped showing to other threads.
 
 **Cause.** A `clear` hides the entries at once, in memory, and erases them afterwards. `close()` waits for such a call, or leaves the heap open.
@@ -11,7 +11,8 @@ A destructor flushes before it drains [the gate](../one-gate.md), and if that fl
 **What is lost.** Nothing that was flushed and not cleared. In the seed and in the test, a restart has every flushed entry. By reading, if only some servers are out,
 erasures on the others can be saved, as after a crash during a `clear`. Other calls of several steps can be cut short in the same way. Neither was tried.
 
-**Why it stays open.** It was found after the release's code was frozen. The `clear` could return, as it does in an outage, and count among the writes that the destructor reports.
-A program that joins its threads before it destroys the heap cannot meet it.
+**Fix.** Once it has hidden the entries, the `clear` returns, as it does in an outage. It counts among the writes that the destructor reports as perhaps lost.
 
-**Test.** `LastFlush.KnownBugOfADestructorThatFailsMakesAClearThrowAfterItsEffect`.
+**Test.** `LastFlush.OfADestructorThatFailsLetsAClearReturnOnceItHasTakenEffect`, which fails without the fix.
+
+**Cost.** None.

@@ -297,7 +297,7 @@ The rest, with its threads and sockets, is returned when the heap's handles have
 | A `WritePin` has changed its object without `keep_old_value()` | It cannot be undone. If the object's earlier write is unsaved, all else is saved, and the status is 74. |
 | Another thread stays in the `update` of a `Vector`'s or `Queue`'s element | Once the last flush of its heap has waited a second, it is given up. It changes nothing, and throws `Unavailable` if it goes on. |
 | Another thread stays in any other `update` | The value from before it is saved. |
-| Another thread stays in a visitor or another write call, or does not run a task that is in one | The flush waits out the timeout. All other objects are saved, though the ends of a `Vector` or `Queue` may not be, and the status is 74. |
+| Another thread stays in a visitor or another write call, or does not run a task that is in one | The flush waits out the timeout. All other objects are saved, and the status is 74. If the call is on a `Vector` or `Queue`, that one's ends may not be. |
 
 If another thread took a write guard that outlasts the `Heap` object, the destructor waits up to the timeout for it, and then leaves the heap
 open until the exit. It does not wait once the first thread has called `exit`.

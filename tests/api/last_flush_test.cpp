@@ -172,8 +172,7 @@ TEST_F(LastFlush, OfADestroyIsNoneAndWritesInProgressThrow) {
   EXPECT_EQ(texts.size(), 4000U);
 }
 
-// It passes while the bug shows: journal/bugs/failing-destructor-cuts-a-clear-short.md.
-TEST_F(LastFlush, KnownBugOfADestructorThatFailsMakesAClearThrowAfterItsEffect) {
+TEST_F(LastFlush, OfADestructorThatFailsLetsAClearReturnOnceItHasTakenEffect) {
   std::optional<Heap> heap = Heap::open("last", {.timeout = 3s});
   auto cache = heap->root<Cache<int, int>>("cache", 1 << 20);
   const Ptr<int> number = heap->root<int>("number");
@@ -185,7 +184,7 @@ TEST_F(LastFlush, KnownBugOfADestructorThatFailsMakesAClearThrowAfterItsEffect) 
   number.store(1);
 
   PauseGate cut_off("cache.cut_off");
-  std::jthread clearer([&] { EXPECT_THROW(cache.clear(), UsageError); });
+  std::jthread clearer([&] { EXPECT_NO_THROW(cache.clear()); });
   cut_off.wait_until_reached();
   EXPECT_FALSE(cache.contains(1));
   EXPECT_THROW(heap->close(), Unavailable);  // Or else this process would exit with status 74.
@@ -380,6 +379,22 @@ const VictimRole kPushesAfterAFailedClose("pushes-after-a-failed-close", [](Prog
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 
+// The flush reaches the containers in the order in which they were made.
+const VictimRole kStaysInAPop("stays-in-a-pop", [](Progress& progress, std::uint64_t) {
+  static auto* const heap = new Heap(Heap::open("last", {.timeout = 3s}));
+  auto stuck = heap->root<Queue<int>>("stuck");
+  stuck.push_back(1);
+  Receipts receipts(*heap);
+  static std::atomic<bool> is_stuck = false;
+  std::optional<PauseAction> stay(std::in_place, "sequence.popping",
+                                  [] { is_stuck = true, sleep_for(1h); });
+  std::thread([&] { stuck.pop_front(); }).detach();
+  wait_until([] { return is_stuck.load(); });
+  stay.reset();
+  for (int i = 0; i < 10; ++i) receipts.add(progress.started);
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
 struct Errand {
   int serial = 0;
   UniqueField<int> payload;
@@ -472,6 +487,13 @@ TEST_F(LastFlush, OfAnExitSavesWhatWasWrittenBeforeUpdatesThatAreStuck) {
     heap.close();
     EXPECT_EQ(Receipts::count_saved(), victim.progress().started);
   }
+}
+
+TEST_F(LastFlush, KnownBugOfAnExitSavesOnlyOtherSequencesEndsBesideAStuckPop) {
+  ASSERT_EQ(Victim(kStaysInAPop, 0).wait(), EX_IOERR);
+  // A known bug: journal/bugs/exit-beside-a-stuck-call-loses-the-ends-of-sequences.md.
+  EXPECT_TRUE(Heap::open("last").root<Queue<int>>("stuck").empty());
+  EXPECT_EQ(Receipts::count_saved(), 10U);
 }
 
 TEST_F(LastFlush, OfAStaticHeapLeavesUpdatesOfOtherHeapsAlone) {

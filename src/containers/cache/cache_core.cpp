@@ -151,8 +151,9 @@ class OpenCache final : public CacheCore,
     } catch (const Unavailable&) {
       finish_later();  // No read finds them meanwhile.
     } catch (const UsageError&) {
-      if (!unwrap(space()).is_open()) throw;
-      finish_later();  // Beside a lost shard it must save, and the caller holds a write guard.
+      // Beside a lost shard it must save, and the caller holds a write guard. Or else the heap has
+      // ended, and has reported that its last writes may be lost.
+      if (unwrap(space()).is_open()) finish_later();
     }
   }
   void drop_all() override {

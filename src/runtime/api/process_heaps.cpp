@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <memory>
 #include <mutex>
 #include <vector>
 
@@ -19,7 +20,9 @@
 #include "runtime/api/exit_gates.hpp"
 #include "runtime/api/last_thread.hpp"
 #include "runtime/catalog/catalog.hpp"
+#include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_heap.hpp"
+#include "runtime/heap/core_space.hpp"
 #include "runtime/interface/errors_unheard.hpp"
 #include "runtime/interface/pending.hpp"
 #include "runtime/interface/unseen_failures.hpp"
@@ -186,6 +189,25 @@ void await_clears(CoreHeap& heap) try {
   throw;
 }
 
+// A barrier runs the attachments in turn, so one that is stuck keeps it from all that follow. Here
+// each of the others has a task of its own.
+void save_past_stuck_attachments(CoreHeap& heap) try {
+  const auto running = std::make_shared<std::atomic<std::size_t>>(0);
+  heap.spaces().for_each_active([&](CoreSpace& active) {
+    const std::shared_ptr<CoreSpace> space = heap.spaces().find(active.id());
+    if (!space || space->id() < kFixedContainers || !space->attachment()) return;
+    ++*running;
+    heap.catalog().spawn_chore([&heap, space, running] {
+      const absl::Cleanup ended = [&] { --*running; };
+      const std::unique_lock lock(space->attachment_flush_mutex(), std::try_to_lock);
+      if (lock) heap.flush_attachment(*space);
+    });
+  });
+  wait_no_later_than(Clock::now() + heap.timeout(), [&] { return *running == 0; });
+  heap.barrier().flush({Flush::Scope::kObjects});
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the caller reports the loss.
+}
+
 }  // namespace
 
 void list_open_heap(std::shared_ptr<CoreHeap> heap) {
@@ -241,6 +263,7 @@ bool flush_or_report(CoreHeap& heap) noexcept {
     }
   } catch (const Unavailable&) {
     const bool is_pool_at_fault = !heap.try_save_objects_alone();
+    if (!is_pool_at_fault) save_past_stuck_attachments(heap);
     if (!heard) {
       report_loss(heap, is_pool_at_fault
                             ? "the pool did not save them in time"

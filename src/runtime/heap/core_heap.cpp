@@ -403,16 +403,19 @@ void CoreHeap::wait_for_barrier(FunctionRef<bool()> is_done, const GuardWaits& g
 void CoreHeap::flush_attachments() {
   if (is_published()) return;
   spaces_.for_each_active([this](CoreSpace& space) {
-    try {
-      if (const auto attachment = space.attachment()) attachment->before_flush();
-    } catch (const DataLost&) {
-      space.wake_attachment();
-      note_lost_write();
-    } catch (...) {
-      space.wake_attachment();
-      throw;
-    }
+    const std::lock_guard lock(space.attachment_flush_mutex());
+    flush_attachment(space);
   });
+}
+
+void CoreHeap::flush_attachment(CoreSpace& space) try {
+  if (const auto attachment = space.attachment()) attachment->before_flush();
+} catch (const DataLost&) {
+  space.wake_attachment();
+  note_lost_write();
+} catch (...) {
+  space.wake_attachment();
+  throw;
 }
 
 void CoreHeap::around_saving(FunctionRef<void()> save) {

@@ -188,6 +188,8 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   /// After a flush has timed out: saves the objects that no guard holds, though a container's
   /// attachment may be stuck. False if it is the pool that is stuck.
   bool try_save_objects_alone();
+  /// Call it with the container's `attachment_flush_mutex`.
+  void flush_attachment(CoreSpace& space);
 
   HeapStats stats();
   Residency residency();

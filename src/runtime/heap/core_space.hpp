@@ -121,6 +121,8 @@ class CoreSpace final : public Space, public SavedContainer {
       FunctionRef<std::shared_ptr<SpaceAttachment>()> make) override;
   std::shared_ptr<SpaceAttachment> attachment() override;
   void detach() override;
+  /// Held around the attachment's `before_flush`.
+  Mutex& attachment_flush_mutex() { return attachment_flush_mutex_; }
   void let_attachment_rest() override { is_attachment_awake_ = false; }
   void wake_attachment() override {
     if (!is_attachment_awake_) is_attachment_awake_ = true;
@@ -391,6 +393,7 @@ class CoreSpace final : public Space, public SavedContainer {
   alignas(kCacheLineBytes) Outbox::Source source_;
   Mutex save_all_mutex_;
   Mutex making_attachment_mutex_;
+  Mutex attachment_flush_mutex_;
   SpinLock attachment_lock_;
   std::shared_ptr<SpaceAttachment> attachment_;
   std::weak_ptr<Space> temporary_handle_;
