@@ -18,14 +18,14 @@ The skip is deleted. If etcd is in doubt, and the witnesses and the digest do no
 | Freeze after every `--force`? | A pool of two that loses one machine with its leader is told to use `--force`, and nothing suggests that etcd went back. All its heaps would need a clone. | Only if etcd is in doubt |
 | Do servers that have ended with no disk freeze a heap? | With yes, 30 of 440 plain seeds ended with a heap that nothing could thaw. They bring no history back. | No, unless the heap's own servers may have slept, as before |
 | May a heap go on with one server missing? | Nothing is saved under a record that one server holds. But in seed 640183 of `--forced-recoveries --disks` that server returned with such records, and a sound heap was disputed. | No |
-| What of an owner that alone has a record? | Fencing every owner ends sound ones. Fencing it at its next request leaves a time in which its epoch means two things. | An owner that has not shown its record to the leader is fenced in the first new record. A thaw waits `owner_timeout` for it. |
+| What of an owner that alone has a record? | Fencing every owner ends sound ones. Fencing it at its next request leaves a time in which its epoch means two things. | The heap stays frozen until the owner shows its record, ends or is replaced. One that shows a lost record goes on if every server was heard, and is fenced otherwise. Fencing them all [broke a promise](bugs/recovery-fences-a-silent-owner.md). |
 | Delete `adopt --from`? | Two histories still arise where [nothing shows that etcd went back](recovery-command.md), and when servers return to a sealed heap. Removal would then be the only way out. | It stays, and empties each copy that may be of the other history. |
 | Give each history an ID? | It would tell records apart at any distance. A record's layout is fixed while nodes of 0.7 run. | Not built. A record in use makes way only for one that lists it as an ancestor, and a distant one with an earlier owner is a fork. |
 
 ## What it costs
 
 - If records are lost and a server with a disk never returns, each heap on it needs `accept-loss` and a clone, with the room for that. It used to go on in place.
-- An owner that holds a lost record, or is silent through such a recovery or a thaw, gets `Fenced`. The first used to go on.
+- An owner that holds a lost record gets `Fenced`, if the recovery missed a server. It used to go on. The heap of a silent one is not repaired until that is heard, ends or is replaced.
 - A server with copies of a frozen heap does not stop on `SIGTERM`, as with a disputed one.
 
 ## Evidence

@@ -64,7 +64,7 @@ void require_one_history(const Json& heap) {
                                   text_of(heap["id"]), text_of(heap["dispute"])));
   }
   if (heap.value("frozen", false)) {
-    throw Unavailable(fmt::format("heap {} is frozen, until the servers that are missing return",
+    throw Unavailable(fmt::format("heap {} is frozen, until its servers and its owner are heard",
                                   text_of(heap["id"])));
   }
 }

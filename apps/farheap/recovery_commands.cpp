@@ -38,7 +38,7 @@ void print_outcome(const Json& survey) {
     fmt::print("Some records are lost. A heap that no server holds will open as a new one.\n");
   print_heaps(
       "Heaps that are frozen until missing servers return, or `farheap heap accept-loss` seals "
-      "them",
+      "them. If one waits only for an owner that has ended, run `farheap heap release`",
       survey["outdated"]);
   print_heaps("Heaps that wait for `farheap heap adopt` or `farheap heap remove`",
               survey["disputed"]);
@@ -76,7 +76,7 @@ int adopt_heap(const Access& access, const HeapName& name, const AdoptionOptions
     if (heap.value("frozen", false)) {
       fmt::print(
           "It is frozen until its missing servers return, or `farheap heap accept-loss` seals "
-          "it.\n");
+          "it. If it waits only for an owner that has ended, run `farheap heap release`.\n");
     }
   }
   return kExitOk;

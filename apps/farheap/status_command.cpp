@@ -25,10 +25,17 @@ std::string health_of(const Json& status) {
     return "WAITING: " + text_of(reason);
   }
   if (const int frozen = status.value("frozen_heaps", 0); frozen > 0) {
+    const int for_owners = status.value("frozen_for_owners", 0);
+    if (for_owners == frozen) {
+      return fmt::format(
+          "FROZEN: {} heaps wait for owners that `pool recover` did not hear, and are not "
+          "repaired; resume those programs, or run `farheap heap release` for any that has ended",
+          frozen);
+    }
     return fmt::format(
         "FROZEN: {} heaps wait for servers that `pool recover` did not hear, and are not repaired; "
         "if those cannot return, run `farheap heap accept-loss` and clone what is left",
-        frozen);
+        frozen - for_owners);
   }
   if (status["servers_up"] < 2) return "DEGRADED: nothing can be saved with fewer than two servers";
   if (const int offline = status.value("offline_shards", 0); offline > 0) {

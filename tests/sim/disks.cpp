@@ -77,7 +77,7 @@ bool Simulation::keeps_copy(protocol::ShardIndex shard, protocol::ServerId id) c
 
 void Simulation::accept_loss() {
   has_accepted_loss_ = true;
-  has_sealed_a_frozen_heap = has_sealed_a_frozen_heap || is_frozen();
+  has_sealed_a_frozen_heap = has_sealed_a_frozen_heap || (is_frozen() && !is_frozen_for_owner());
   const auto is_attached = [](const auto& one) {
     return one->opened() == Outcome::kOk && !one->ended();
   };
@@ -158,6 +158,7 @@ bool Simulation::give_up_lost_disks() {
     const auto stored = protocol::decode<protocol::HeapRecord>(entry.second);
     return stored && stored->heap == record_.heap;
   };
+  release_heap_of_ended_owner();
   bool needs_operator = !world.run_until(is_settled, 25s);
   // No copy of an orphan is checked, whatever its disk is like. They must pass once it is adopted.
   if (needs_operator && restored_ && std::ranges::none_of(etcd.entries, is_its_record)) {

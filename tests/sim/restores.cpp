@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "coordinator/state/witnesses.hpp"
+#include "protocol/owner_label.hpp"
 #include "sim/simulation.hpp"
 
 namespace farheap::sim {
@@ -124,6 +125,49 @@ void Simulation::adopt_disputed_heap() {
     }
     world.run_for(500ms);
   }
+  release_heap_of_ended_owner();
+}
+
+bool Simulation::is_frozen_for_owner() const {
+  return std::ranges::any_of(
+      coordinators, [](const auto& one) { return one && one->status().frozen_for_owners > 0; });
+}
+
+void Simulation::check_nobody_is_released(const HeapRecord& stored) {
+  if (protocol::owner_name(stored) != "released" || stored.owner_epoch != record_.owner_epoch + 1 ||
+      released_owner_ == record_.owner_epoch || !protocol::has_lifeline(record_)) {
+    return;
+  }
+  for (const auto& owner : owners) {
+    if (owner->is_open() && owner->token() == record_.owner_token &&
+        protocol::lists_ancestor(stored, owner->record())) {
+      world.violate("the pool has fenced " + owner->address() + ", though nobody asked it to");
+    }
+  }
+}
+
+void Simulation::release_heap_of_ended_owner() {
+  const auto runs = [this](const auto& owner) {
+    return owner->token() == record_.owner_token && !owner->ended();
+  };
+  const auto saw_end = [this](const auto& server) {
+    return server && server->ended_owner(record_.heap) == record_.owner_token;
+  };
+  const auto has_ended_unseen = [&] {
+    return protocol::has_lifeline(record_) && std::ranges::none_of(owners, runs) &&
+           std::ranges::none_of(servers, saw_end);
+  };
+  const auto has_thawed = [this] { return !is_frozen_for_owner(); };
+  if (has_thawed()) return;
+  if (!restored_ && !has_doubted) world.violate("the heap froze, though etcd was never in doubt");
+  if (!world.run_until([&] { return has_thawed() || has_ended_unseen(); }, 10s))
+    return world.violate("the heap stayed frozen for an owner that was not silent");
+  for (int round = 0; round < 20 && !has_thawed(); ++round) {
+    call("heap.release", fmt::format(R"({{"id": "{:016x}", "owner_epoch": {}}})", record_.heap,
+                                     record_.owner_epoch));
+    world.run_for(500ms);
+  }
+  if (!has_thawed()) world.violate("the heap stayed frozen, though its owner was released");
 }
 
 bool Simulation::is_frozen() const {
@@ -132,6 +176,7 @@ bool Simulation::is_frozen() const {
 }
 
 void Simulation::give_up_frozen_heap() {
+  release_heap_of_ended_owner();
   const auto has_thawed = [this] { return !is_frozen(); };
   if (!has_sealed_a_frozen_heap && (has_thawed() || world.run_until(has_thawed, 10s))) return;
   if (!has_lost_a_server()) world.violate("the heap stayed frozen, though every server was back");

@@ -230,6 +230,7 @@ void Simulation::forget(protocol::ServerId server) {
 }
 
 void Simulation::call(const std::string& command, const std::string& arguments) {
+  if (command == "heap.release") released_owner_ = record_.owner_epoch;
   for (const auto& coordinator : coordinators) {
     if (coordinator) coordinator->call(command, arguments);
   }
@@ -246,6 +247,7 @@ coordinator::StoreReply Simulation::apply(const coordinator::StoreRequest& reque
     if (world.tracing())
       world.trace("{}{}", is_neighbours ? stored->name + ": " : "", describe(*stored));
     if (is_neighbours || stored->epoch < record_.epoch) continue;
+    check_nobody_is_released(*stored);
     copies.check(without_erased_copies(record_), *stored);
     check_spans_of_disks(*stored);
     catch_ups += count_catch_ups(*stored);

@@ -103,6 +103,9 @@ class Simulation {
   bool forget_the_dead();
   /// It is a violation for a heap to be disputed unless etcd has been restored.
   void adopt_disputed_heap();
+  /// It is a violation for a heap to wait for an owner that runs, or whose end a server has seen,
+  /// and for it to go on waiting once it is released.
+  void release_heap_of_ended_owner();
   /// Seals the heap if it stays frozen. That is a violation unless some server can never return.
   void give_up_frozen_heap();
 
@@ -162,6 +165,8 @@ class Simulation {
   };
 
   bool is_frozen() const;
+  bool is_frozen_for_owner() const;
+  void check_nobody_is_released(const protocol::HeapRecord& stored);
   bool hears_every_server_left(std::size_t coordinator) const;
   bool allows_init(std::size_t coordinator);
   bool has_cause_for(coordinator::Doubt doubt) const;
@@ -207,6 +212,7 @@ class Simulation {
   /// Each has lost a copy since it last had two sound ones.
   ShardSet weakened_;
   bool has_accepted_loss_ = false;
+  std::optional<protocol::Epoch> released_owner_;  // The last that an operator has asked for.
   bool restored_ = false;
   /// No node knows of it, so an operator's word would have its name open as a new heap.
   bool has_lost_the_heap_ = false;

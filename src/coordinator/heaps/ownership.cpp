@@ -113,7 +113,7 @@ HeapReply check_takeover(Pool& pool, Heap& heap, const protocol::OpenHeap& reque
                    fmt::format("heap '{}' was taken over by {} while it was opening", request.name,
                                protocol::owner_name(heap.record)));
   }
-  if (std::string doubt = reason_to_doubt(pool, heap); !doubt.empty()) {
+  if (std::string doubt = reason_to_keep_owner(pool, heap); !doubt.empty()) {
     return refusal(Verdict::kRetry, std::move(doubt));
   }
   switch (request.take_over ? OwnerState::kAbsent
@@ -155,6 +155,7 @@ HeapReply check_open(Pool& pool, const std::string& tenant, const protocol::Open
 
 void make_owner(Pool& pool, Heap& heap, const protocol::OpenHeap& request) {
   FARHEAP_CHECK(!protocol::is_sealed(heap.record) && !protocol::is_published(heap.record));
+  if (is_frozen_for_owner(pool, heap)) thaw_heap(pool, heap);
   HeapRecord& record = pool.catalog.edit(heap);
   const Epoch kept_since = protocol::kept_since(record);
   if (heap.owner_link_epoch == record.owner_epoch) heap.deposed_told_at.reset();
@@ -202,10 +203,29 @@ bool ignores_handover(const Pool& pool, const Heap& heap) {
 
 }  // namespace
 
+bool is_frozen_for_owner(const Pool& pool, const Heap& heap) {
+  return pool.standstill.empty() && pool.frozen.proof_of(heap.record) != nullptr &&
+         !pool.disputed.contains(heap.id());
+}
+
+// A server that has restarted meanwhile was not briefed on the heap. It starts to check its copies
+// at the first record that ends their epochs, so it must get no earlier one.
+void thaw_heap(Pool& pool, Heap& heap) {
+  pool.frozen.erase(heap.id());
+  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index)
+    pool.catalog.end_epoch(heap, index);
+  heap.servers_resume_at = heap.record.epoch;
+  pool.adopted.push_back(heap.id());
+}
+
+std::string reason_to_keep_owner(Pool& pool, const Heap& heap) {
+  return is_frozen_for_owner(pool, heap) ? "" : reason_to_doubt(pool, heap);
+}
+
 std::string reason_to_doubt(Pool& pool, const Heap& heap) {
   if (!pool.standstill.empty()) return pool.standstill;
   if (pool.disputed.contains(heap.id())) return DisputedHeaps::reason_for_fork(heap.id());
-  if (pool.frozen.contains(heap.id())) return FrozenHeaps::reason(heap.id());
+  if (pool.frozen.contains(heap.id())) return pool.frozen.reason(heap.record);
   return pool.confirmed(heap) ? "" : "the heap's record is being checked against its servers";
 }
 
@@ -245,7 +265,7 @@ bool would_depose(Pool& pool, const std::string& tenant, const protocol::OpenHea
   return request.take_over &&
          std::ranges::any_of(pool.catalog.named(tenant, request.name), [&](const Heap* heap) {
            return heap->record.owner_token != 0 && heap->record.owner_token != request.token &&
-                  reason_to_doubt(pool, *heap).empty();
+                  reason_to_keep_owner(pool, *heap).empty();
          });
 }
 
@@ -261,7 +281,10 @@ Heap* open_heap(Pool& pool, Takeovers& takeovers, LinkId link, const std::string
   Heap& heap = heaps.empty() ? pool.catalog.create(tenant, request.name, pool.policy.shard_count)
                              : *heaps.front();
   if (heaps.empty()) place_new_heap(pool, heap, request.read_width);
-  if (request.take_over) takeovers.note_request(heap, request.token, link);
+  // A takeover that thaws the heap is never taken back, since it uses an epoch that the last owner
+  // may have another record of.
+  if (request.take_over && !pool.frozen.contains(heap.id()))
+    takeovers.note_request(heap, request.token, link);
   if (heap.record.owner_token != request.token) make_owner(pool, heap, request);
   if (request.take_over && awaits_deposed_owner(pool, heap, link)) {
     heap.taker_requests.extend(pool.now);

@@ -38,6 +38,13 @@ void close_heap(Pool& pool, LinkId link, Heap& heap, const protocol::CloseHeap& 
 /// Fences the owner, on an operator's word that it has ended. Servers then take its credit back.
 void release_heap(Pool& pool, Heap& heap);
 
+/// Whether the heap is frozen for no reason but that its owner has yet to show its record. Whatever
+/// replaces that owner thaws it.
+bool is_frozen_for_owner(const Pool& pool, const Heap& heap);
+void thaw_heap(Pool& pool, Heap& heap);
+
+/// Why the heap's owner may not be replaced yet, or empty.
+std::string reason_to_keep_owner(Pool& pool, const Heap& heap);
 /// Why nothing may be decided from the heap's record yet, or empty. The store might be an old one.
 std::string reason_to_doubt(Pool& pool, const Heap& heap);
 

@@ -116,7 +116,7 @@ OwnerState OperatorDesk::Call::require_no_answer(Heap& heap) {
 
 void OperatorDesk::Call::release_heap() {
   Heap& heap = find_heap();
-  wait_for(reason_to_doubt(pool_, heap));
+  wait_for(reason_to_keep_owner(pool_, heap));
   if (heap.record.owner_token != 0 && arguments_.at("owner_epoch") == heap.record.owner_epoch) {
     require_no_answer(heap);
     coordinator::release_heap(pool_, heap);
@@ -206,6 +206,7 @@ void OperatorDesk::Call::review_now(const Heap& heap) { desk_.repairer_.review_n
 void OperatorDesk::Call::accept_loss() {
   Heap& heap = find_heap();
   wait_for_record(heap);
+  if (is_frozen_for_owner(pool_, heap)) wait_for(reason_to_doubt(pool_, heap));
   // Servers that have just come back may make some shards whole.
   review_now(heap);
   if (const Json shards = list_unannounced_shards(heap); !shards.empty())

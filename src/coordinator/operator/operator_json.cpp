@@ -75,6 +75,7 @@ Json status_json(const PoolStatus& status, const std::string& leader) {
           {"awaits_recovery", status.awaits_recovery},
           {"disputed_heaps", status.disputed_heaps},
           {"frozen_heaps", status.frozen_heaps},
+          {"frozen_for_owners", status.frozen_for_owners},
           {"sealed_heaps", std::move(sealed)},
           {"heaps", status.heaps},
           {"heaps_on_disk", status.heaps_on_disk},

@@ -132,6 +132,7 @@ PoolStatus survey_pool(Pool& pool) {
   for (const auto& [name, id] : pool.catalog.names()) {
     const Heap& heap = *pool.catalog.find(id);
     if (is_on_disk(heap)) ++status.heaps_on_disk;
+    if (pool.frozen.proof_of(heap.record) != nullptr) ++status.frozen_for_owners;
     if (protocol::is_sealed(heap.record))
       status.sealed_heaps.push_back({heap.record.tenant, protocol::shown_name(heap.record)});
     if (is_down_to_one_domain) troubled.insert(id);

@@ -92,6 +92,7 @@ struct PoolStatus {
   bool awaits_recovery = false;
   std::uint64_t disputed_heaps = 0;
   std::uint64_t frozen_heaps = 0;
+  std::uint64_t frozen_for_owners = 0;  // Those of them that wait for nothing else.
   std::vector<SealedHeap> sealed_heaps;
   /// False if it has three failure domains or more, and its data would not fit without the largest.
   bool can_lose_a_domain = true;

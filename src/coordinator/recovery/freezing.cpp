@@ -7,8 +7,10 @@
 #include <set>
 #include <utility>
 
+#include "base/check.hpp"
 #include "coordinator/heaps/ownership.hpp"
 #include "coordinator/state/spans.hpp"
+#include "protocol/owner_label.hpp"
 #include "protocol/sealed_heap.hpp"
 
 namespace farheap::coordinator {
@@ -80,15 +82,36 @@ bool has_unheard_owner(Pool& pool, const HeapRecord& record) {
          (shown == pool.owners_records.end() || shown->second.token != record.owner_token);
 }
 
-/// An owner can hold a record that no server has, whose epoch the heap is about to use again.
-void fence_doubtful_owner(Pool& pool, Heap& heap) {
-  const bool is_unheard = has_unheard_owner(pool, heap.record);
-  const auto shown = pool.owners_records.extract(heap.id());
-  const bool has_forked = !shown.empty() && heap.record.owner_token != 0 &&
-                          shown.mapped().token == heap.record.owner_token &&
-                          protocol::lineage_of(shown.mapped().record_epoch, shown.mapped().record,
-                                               heap.record) == protocol::Lineage::kFork;
-  if (is_unheard || has_forked) release_heap(pool, heap);
+/// It may have writes to save, and silence takes no heap (heaps/owner_watch.hpp). One whose
+/// successor has shown a record was replaced before etcd went back.
+bool has_silent_owner(Pool& pool, const HeapRecord& record) {
+  const auto shown = pool.owners_records.find(record.heap);
+  return has_unheard_owner(pool, record) && protocol::has_lifeline(record) &&
+         !protocol::is_sealed(record) &&
+         (shown == pool.owners_records.end() || shown->second.owner_epoch < record.owner_epoch);
+}
+
+/// An owner can hold a record that no server has, whose epoch the heap is about to use again. The
+/// next record follows that one too if it is known to have had no effect, and else fences the
+/// owner.
+void go_on(Pool& pool, Heap& heap, bool is_unanimous) {
+  const HeapRecord& record = heap.record;
+  FARHEAP_CHECK(!has_silent_owner(pool, record));
+  const bool is_unheard = has_unheard_owner(pool, record);
+  const auto node = pool.owners_records.extract(heap.id());
+  const protocol::Ownership shown = node.empty() ? protocol::Ownership{} : node.mapped();
+  const bool has_forked =
+      record.owner_token != 0 && shown.token == record.owner_token &&
+      protocol::lineage_of(shown.record_epoch, shown.record, record) == protocol::Lineage::kFork;
+  const bool may_follow = has_forked && is_unanimous && !heap.draft &&
+                          shown.owner_epoch == record.owner_epoch &&
+                          shown.record_epoch > record.epoch &&
+                          shown.record_epoch - record.epoch < protocol::kMaxAncestors;
+  const bool was_frozen = pool.frozen.contains(heap.id());
+  pool.frozen.erase(heap.id());
+  if (may_follow) pool.catalog.follow_lost_record(heap, shown.record_epoch, shown.record);
+  if (was_frozen || may_follow) thaw_heap(pool, heap);
+  if (is_unheard || (has_forked && !may_follow)) release_heap(pool, heap);
 }
 
 /// An owner that was cut off with the heap's servers may redial later than they do.
@@ -97,20 +120,17 @@ bool awaits_owner(Pool& pool, Heap& heap) {
          heap.unheard_owner.extend(pool.now) < pool.policy.owner_timeout;
 }
 
+void freeze_for_owner(Pool& pool, const Proof& proof) {
+  pool.frozen.add(proof);
+  pool.catalog.when_still_leading([] {});  // The write brings a new roll, which says so.
+  pool.actions.events.push_back(fmt::format(
+      "heap {} is frozen until its owner is heard, or is released", hex_id(proof.heap)));
+}
+
 void freeze(Pool& pool, const Heap& heap, const Gap& gap) {
   pool.frozen.add(heap.id(), gap);
   pool.actions.events.push_back(
-      fmt::format("heap {} does not open: {}", hex_id(heap.id()), FrozenHeaps::reason(heap.id())));
-}
-
-/// A server that has restarted meanwhile was not briefed on the heap. It starts to check its copies
-/// at the first record that ends their epochs, so it must get no earlier one.
-void resume(Pool& pool, Heap& heap) {
-  pool.frozen.erase(heap.id());
-  for (ShardIndex index = 0; index < heap.record.shards.size(); ++index)
-    pool.catalog.end_epoch(heap, index);
-  heap.servers_resume_at = heap.record.epoch;
-  pool.adopted.push_back(heap.id());
+      fmt::format("heap {} does not open: {}", hex_id(heap.id()), pool.frozen.reason(heap.record)));
 }
 
 }  // namespace
@@ -157,7 +177,10 @@ void freeze_unproven_heaps(const CatalogCheck& check, bool matches) {
                (!matches && !empty_members(pool, heap.record).empty())) {
       freeze(pool, heap, gap);
     } else if (has_lost_records && !pool.frozen.contains(id) && !pool.disputed.contains(id)) {
-      fence_doubtful_owner(pool, heap);
+      const Proof proof{id, heap.record.id,
+                        gap.missed.empty() && check.unaccounted(heap.record.servers).empty()};
+      has_silent_owner(pool, heap.record) ? freeze_for_owner(pool, proof)
+                                          : go_on(pool, heap, proof.is_unanimous);
     }
   }
 }
@@ -171,13 +194,20 @@ void thaw_proven_heaps(const CatalogCheck& check) {
     Heap* heap = pool.catalog.find(id);
     if (heap == nullptr || heap->record.removed) {
       pool.frozen.erase(id);
-    } else if (!pool.disputed.contains(id) &&
-               is_proven(pool, heap->record, pool.frozen.gap(), heard) &&
-               empty_members(pool, heap->record).empty() && !awaits_owner(pool, *heap)) {
-      pool.actions.events.push_back(
-          fmt::format("heap {} goes on, since its servers are back", hex_id(id)));
-      resume(pool, *heap);
-      fence_doubtful_owner(pool, *heap);
+      continue;
+    }
+    const HeapRecord& record = heap->record;
+    const Proof* proof = pool.frozen.proof_of(record);
+    if (pool.disputed.contains(id) ||
+        !(proof != nullptr || (is_proven(pool, record, pool.frozen.gap(), heard) &&
+                               empty_members(pool, record).empty()))) {
+      continue;
+    }
+    if (has_silent_owner(pool, record)) {
+      if (proof == nullptr) freeze_for_owner(pool, {id, record.id});
+    } else if (!awaits_owner(pool, *heap)) {
+      pool.actions.events.push_back(fmt::format("heap {} thaws, and goes on", hex_id(id)));
+      go_on(pool, *heap, proof != nullptr && proof->is_unanimous);
     }
   }
 }
@@ -188,14 +218,16 @@ void admit_orphan(Pool& pool, Heap& heap) {
     if (pool.roster.at(named.server).audible) heard.insert(named.server);
   }
   if (!is_proven(pool, heap.record, {}, heard)) return freeze(pool, heap, {});
-  resume(pool, heap);
-  fence_doubtful_owner(pool, heap);
+  if (has_silent_owner(pool, heap.record))
+    return freeze_for_owner(pool, {heap.id(), heap.record.id});
+  go_on(pool, heap, false);
+  thaw_heap(pool, heap);
 }
 
 void seal_frozen_heap(Pool& pool, Heap& heap) {
   pool.actions.events.push_back(fmt::format(
       "heap {} is sealed, since an operator has given up its newer records", hex_id(heap.id())));
-  resume(pool, heap);
+  thaw_heap(pool, heap);
   protocol::seal(pool.catalog.edit(heap));
   const ServerSet empty = empty_members(pool, heap.record);
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {

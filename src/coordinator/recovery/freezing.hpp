@@ -6,6 +6,9 @@
 //
 // Any other heap is *frozen* (state/frozen_heaps.hpp), and thaws once that is so. Otherwise an
 // operator removes it, or seals it, after which only a clone with a new ID can be written.
+//
+// An owner can hold a record that no server has. So a heap also stays frozen until its owner shows
+// its record, has ended, or is replaced in one of the usual ways (heaps/ownership.hpp).
 #pragma once
 
 #include "coordinator/recovery/catalog_check.hpp"

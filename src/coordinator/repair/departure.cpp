@@ -245,8 +245,9 @@ std::string dispute_over_copies(Pool& pool, const Server& server) {
                                                         : DisputedHeaps::reason_for_orphan(id));
   }
   for (const HeapId id : pool.frozen.heaps()) {
-    if (server.assigned.copies_by_heap.contains(id))
-      return fmt::format("it has copies of heap {}: {}", hex_id(id), FrozenHeaps::reason(id));
+    if (!server.assigned.copies_by_heap.contains(id)) continue;
+    return fmt::format("it has copies of heap {}: {}", hex_id(id),
+                       pool.frozen.reason(pool.catalog.find(id)->record));
   }
   for (const auto& [id, report] : server.heaps) {
     const Heap* heap = pool.catalog.find(id);

@@ -225,6 +225,18 @@ HeapRecord& Catalog::edit(Heap& heap) {
   return record;
 }
 
+void Catalog::follow_lost_record(Heap& heap, Epoch epoch, protocol::RecordId id) {
+  FARHEAP_CHECK(!heap.draft && epoch > heap.record.epoch);
+  const Epoch lost = epoch - heap.record.epoch;
+  FARHEAP_CHECK(lost < protocol::kMaxAncestors);
+  HeapRecord& record = edit(heap);
+  record.ancestors.insert(record.ancestors.begin(), lost, protocol::RecordId{0});
+  record.ancestors.front() = id;
+  record.ancestors.resize(std::min(record.ancestors.size(), protocol::kMaxAncestors));
+  record.epoch = epoch + 1;
+  heap.owner_seen_through = epoch;
+}
+
 HeapRecord& Catalog::retract(Heap& heap) {
   HeapRecord& record = edit(heap);
   retracted_through_ = queued_;

@@ -179,6 +179,9 @@ class Catalog {
   Heap& create(std::string tenant, std::string name, std::uint32_t shard_count);
   /// For changes to anything but the name and the shards. The heap must not be frozen.
   HeapRecord& edit(Heap& heap);
+  /// Starts a record that descends both from the present one and from a later one that only the
+  /// owner has. It takes nothing else from that, and lists any between them as zero.
+  void follow_lost_record(Heap& heap, Epoch epoch, protocol::RecordId id);
   /// The same, and the heap's records that are not yet published never will be.
   HeapRecord& retract(Heap& heap);
   void rename(Heap& heap, std::string name);

@@ -5,10 +5,12 @@
 // until recovery/freezing.hpp lets it go on. The claim and every roll carry the list.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
 #include "coordinator/state/witnesses.hpp"
+#include "protocol/heap_record.hpp"
 
 namespace farheap::coordinator {
 
@@ -19,9 +21,23 @@ struct Gap {
   bool has_sleepers = false;
 };
 
+/// That the heap may go on from this record, as far as its servers go.
+struct Proof {
+  HeapId heap = 0;
+  protocol::RecordId record = 0;
+  /// The recovery heard every server, so nothing at all was saved under a later record.
+  bool is_unanimous = false;
+  FARHEAP_FIELDS(heap, record, is_unanimous)
+};
+
 class FrozenHeaps {
  public:
   void add(HeapId heap, const Gap& gap);
+  /// It waits for its owner alone. The proof outlasts a server's failure, since no server gets a
+  /// later record meanwhile.
+  void add(const Proof& proof);
+  /// Null if there is none.
+  const Proof* proof_of(const protocol::HeapRecord& record) const;
   void erase(HeapId heap);
   bool contains(HeapId heap) const { return heaps_.contains(heap); }
   const std::set<HeapId>& heaps() const { return heaps_; }
@@ -31,10 +47,11 @@ class FrozenHeaps {
   void learn_from(const protocol::Roll& roll);
   void attach_to(protocol::Roll& roll) const;
 
-  static std::string reason(HeapId heap);
+  std::string reason(const protocol::HeapRecord& record) const;
 
  private:
   std::set<HeapId> heaps_;
+  std::map<HeapId, Proof> proofs_;
   Gap gap_;
 };
 

@@ -167,41 +167,89 @@ TEST_F(Rollback, ToTheClaimOfAPausedLeaderDoesNotLetItUndoItsSuccessor) {
   audit(sim);
 }
 
-TEST_F(Rollback, OfARecordThatOnlyTheOwnerHasFencesItBeforeItsEpochIsUsedAgain) {
-  start({.servers = 7, .coordinators = 2, .shards = 1});
-  const std::size_t first = leader();
-  backup = sim.etcd;
-  const protocol::Epoch before = owner->record().epoch;
-  // The witnesses get the roll, and the order to move the shard then reaches no server.
+class RollbackOfARecordThatOnlyTheOwnerHas : public Rollback {
+ protected:
+  void SetUp() override {
+    start({.servers = 7, .coordinators = 2, .shards = 1});
+    first = leader();
+    backup = sim.etcd;
+    const protocol::Epoch before = owner->record().epoch;
+    // The witnesses get the roll, and the order to move the shard then reaches no server.
+    sim.network.after_each_frame([&] {
+      const auto knows = [&](const auto& server) {
+        return sim.record().epoch > before &&
+               server->roll().number >= coordinator::Stamp::in(sim.etcd.claim).number;
+      };
+      if (std::ranges::count_if(sim.servers, knows) < 4) return;
+      for (std::size_t server = 0; server < sim.servers.size(); ++server) {
+        sim.network.block(coordinator_address(first), server_address(server));
+      }
+    });
+    sim.drain(holder(0, 1), true);
+    ASSERT_TRUE(eventually([&] { return owner->record().epoch > before; }));
+    sim.network.after_each_frame({});
+    sim.coordinators[first]->pause();
+    sim.restore_etcd(backup);
+    lost = owner->record();
+    ASSERT_LT(sim.record().epoch, lost.epoch);
+  }
+
+  void expect_owner_to_go_on() {
+    std::vector<protocol::HeapRecord> stored;
+    sim.network.after_each_frame([&] {
+      if (stored.empty() || stored.back() != sim.record()) stored.push_back(sim.record());
+      EXPECT_NE(sim.record().epoch, lost.epoch);
+    });
+    ASSERT_TRUE(eventually([&] { return sim.record().epoch > lost.epoch; }));
+    put(0);
+    sim.network.after_each_frame({});
+    // The move goes on, so the store's next record may still be on its way to the owner.
+    EXPECT_THAT(stored, ::testing::Contains(owner->record()));
+    EXPECT_TRUE(protocol::lists_ancestor(owner->record(), lost));
+    EXPECT_TRUE(eventually([&] { return owner->record() == sim.record(); }));
+    end();
+  }
+
+  void end() {
+    read_all();
+    heal();
+    sim.start_coordinator(first);
+    audit(sim);
+  }
+
+  std::size_t first = 0;
+  protocol::HeapRecord lost;
+};
+
+TEST_F(RollbackOfARecordThatOnlyTheOwnerHas, UsesNoEpochTwice) { expect_owner_to_go_on(); }
+
+TEST_F(RollbackOfARecordThatOnlyTheOwnerHas, SavesTheWritesOfOneThatIsCutOffMeanwhile) {
+  sim.network.block(owner->address(), "*");
+  const Ticket unsaved = owner->write({{1, 100}});
+  world.run_for(15s);
+  ASSERT_EQ(sim.coordinators[1 - first]->status().frozen_for_owners, 1U);
+  sim.network.unblock(owner->address(), "*");
+  EXPECT_EQ(await(unsaved), Outcome::kOk);
+  expect_owner_to_go_on();
+}
+
+TEST_F(RollbackOfARecordThatOnlyTheOwnerHas, FencesItBeforeItsEpochIsUsedAgainIfAServerIsMissed) {
+  // That one may hold the record too.
+  const std::size_t missed = sim.index_of(lost.shards[0].members.back().server);
+  ASSERT_FALSE(shard(0).holds(sim.servers[missed]->id()));
+  silence(missed);
   sim.network.after_each_frame([&] {
-    const auto knows = [&](const auto& server) {
-      return sim.record().epoch > before &&
-             server->roll().number >= coordinator::Stamp::in(sim.etcd.claim).number;
-    };
-    if (std::ranges::count_if(sim.servers, knows) < 4) return;
-    for (std::size_t server = 0; server < sim.servers.size(); ++server) {
-      sim.network.block(coordinator_address(first), server_address(server));
-    }
+    EXPECT_TRUE(sim.record().epoch < lost.epoch || sim.record().owner_epoch > lost.owner_epoch);
   });
-  sim.drain(holder(0, 1), true);
-  ASSERT_TRUE(eventually([&] { return owner->record().epoch > before; }));
-  sim.network.after_each_frame({});
-  sim.coordinators[first]->pause();
-  sim.restore_etcd(backup);
-  const protocol::Epoch lost = owner->record().epoch;
-  ASSERT_LT(sim.record().epoch, lost);
-  const protocol::Epoch lost_owner = owner->record().owner_epoch;
-  sim.network.after_each_frame(
-      [&] { EXPECT_TRUE(sim.record().epoch < lost || sim.record().owner_epoch > lost_owner); });
-  ASSERT_TRUE(eventually([&] { return sim.record().epoch >= lost; }));
+  for (int round = 0; round < 40 && sim.record().epoch < lost.epoch; ++round) {
+    sim.call("pool.recover", R"({"force": true})");
+    world.run_for(500ms);
+  }
   EXPECT_EQ(await(owner->write({{0, 100}})), Outcome::kFenced);
   sim.network.after_each_frame({});
   reopen();
   put(0);
-  read_all();
-  heal();
-  sim.start_coordinator(first);
-  audit(sim);
+  end();
 }
 
 TEST_F(Hazard, RecordsThatWereRebuiltAndNeverWitnessedAreNotTrustedByTheNextLeader) {

@@ -296,6 +296,11 @@ std::optional<protocol::HeapRecord> ServerNode::record(protocol::HeapId heap) {
   return copy ? std::optional(*copy->record()) : std::nullopt;
 }
 
+std::uint64_t ServerNode::ended_owner(protocol::HeapId heap) {
+  const auto copy = holdings_.find(heap);
+  return copy ? copy->report().ended_owner : 0;
+}
+
 bool ServerNode::doubts(protocol::ShardIndex shard) const {
   const auto doubts = holdings_.doubts();
   return !doubts || std::ranges::any_of(

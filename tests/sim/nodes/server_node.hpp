@@ -41,6 +41,8 @@ class ServerNode final : public Process {
 
   // These look behind the protocol's back.
   std::optional<protocol::HeapRecord> record(protocol::HeapId heap);
+  /// The token of the owner whose lifeline it has seen close, or zero.
+  std::uint64_t ended_owner(protocol::HeapId heap);
   protocol::Roll roll() const { return rolls_.held().value_or(protocol::Roll{}); }
   Value stored(protocol::HeapId heap, Key key);
   protocol::Version version(protocol::HeapId heap, Key key);
