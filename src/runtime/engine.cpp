@@ -25,8 +25,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How long an allocation may find no room, with the pool not to blame, before guards are.
-constexpr Duration kPinnedTime = 3s;
 // A waiter that blames guards says so this often, at the least.
 constexpr Duration kPinnedMemory = 250ms;
 // How long a read miss waits for unsaved objects to leave, before it goes past the budget.
@@ -336,7 +334,10 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
   while (true) {
     Entry* entry = nullptr;
     const auto ready = [&] { return (entry = try_allocate(wanted)) != nullptr || give_up(); };
-    if (wait({.ready = ready, .deadline = Clock::now() + 20ms, .backlog = this})) return entry;
+    if (wait({.ready = ready, .deadline = Clock::now() + 20ms, .backlog = this})) {
+      if (entry != nullptr) crowd_.note_served(is_write, Clock::now());
+      return entry;
+    }
     Caller::current().check_not_cut_short();
     const Instant now = Clock::now();
     with_pool.look(now);
@@ -348,7 +349,15 @@ Entry* Engine::allocate(Allocation wanted, Duration timeout, FunctionRef<bool()>
     if (write_back_.is_empty() && !try_take_back_lent()) {
       const Duration pinned = in_line + with_guards.waited();
       const Duration longest = std::min(kPinnedTime, timeout);
-      if (pinned >= longest / 2) blamed_guards_at_ = now;  // A miss's own wait began sooner.
+      if (pinned < longest / 2) continue;
+      if (longest < kPinnedTime && !large && crowd_.explains_wait(longest / 2, now)) {
+        if (pinned < longest) continue;
+        throw Unavailable(fmt::format(
+            "other calls took all the local room that came free in {}; nothing was lost, so try "
+            "again, and raise the budget if this goes on",
+            format_duration(timeout)));
+      }
+      blamed_guards_at_ = now;  // A miss's own wait began sooner.
       if (pinned < longest) continue;
       found_pinned_at_ = now;
       throw_pinned();

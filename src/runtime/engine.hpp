@@ -12,6 +12,7 @@
 #include "farheap/runtime.hpp"
 #include "runtime/background.hpp"
 #include "runtime/fetch_pool.hpp"
+#include "runtime/memory/crowd.hpp"
 #include "runtime/memory/evictor.hpp"
 #include "runtime/memory/growth_brake.hpp"
 #include "runtime/memory/index_fitter.hpp"
@@ -47,7 +48,7 @@ class Engine final : public Backlog, private Job {
   Entry* try_allocate(const Allocation& wanted);
   /// For this thread's part of the log.
   Log::Appender append_to(Queue queue);
-  /// Waits for room. Throws `BudgetExceeded`, or `Unavailable` if the pool is the cause.
+  /// Waits for room. Throws `BudgetExceeded`, or `Unavailable` if the pool or a crowd is the cause.
   /// `give_up` is polled, and a true result returns null. `asked_at` is for one that has stood in
   /// line.
   Entry* allocate(Allocation wanted, Duration timeout, FunctionRef<bool()> give_up,
@@ -159,6 +160,7 @@ class Engine final : public Backlog, private Job {
   /// gave up so.
   std::atomic<Instant> blamed_guards_at_{};
   std::atomic<Instant> found_pinned_at_{};
+  Crowd crowd_;
 
   // The background thread's own.
   std::size_t open_heaps_ = 0;
