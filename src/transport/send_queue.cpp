@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/spin_lock.hpp"
+#include "base/prefetch_to_l2.hpp"
 
 namespace farheap::transport {
 namespace {
@@ -34,7 +34,7 @@ void SendQueue::prefetch_ahead() {
       continue;
     }
     const std::string_view next = lead_.rest_of_piece.substr(0, kLeadBytes - lead_.bytes);
-    prefetch_bytes(next.data(), next.size(), false);
+    prefetch_to_l2(next.data(), next.size());
     lead_.rest_of_piece.remove_prefix(next.size());
     lead_.bytes += next.size();
   }

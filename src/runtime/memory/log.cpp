@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/prefetch_to_l2.hpp"
 #include "base/units.hpp"
 
 namespace farheap::runtime {
@@ -25,7 +26,7 @@ Block Log::Lane::next_to_warm(std::size_t taken_bytes) const {
 Log::Appender::~Appender() {
   const Block cold = lane_.next_to_warm(static_cast<std::size_t>(lane_.cursor - first_));
   lane_.lock.unlock();
-  prefetch_bytes(cold.begin, cold.bytes, true);
+  prefetch_to_l2(cold.begin, cold.bytes);
 }
 
 Log::Log(Arena& arena, std::size_t partitions, std::function<void()> on_taken)
@@ -98,7 +99,7 @@ Entry* Log::try_allocate(Queue queue, Urgency urgency, std::uint32_t home, Space
     entry = Entry::create(lane.cursor, space, key, value_bytes);
     lane.cursor += bytes;
     const Block cold = lane.next_to_warm(advanced ? kWarmBytes : std::min(bytes, kWarmBytes / 8));
-    prefetch_bytes(cold.begin, cold.bytes, true);
+    prefetch_to_l2(cold.begin, cold.bytes);
   }
   if (advanced) on_taken_();
   return entry;

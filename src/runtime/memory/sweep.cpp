@@ -7,6 +7,7 @@
 #include <chrono>
 #include <utility>
 
+#include "base/prefetch_to_l2.hpp"
 #include "base/units.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/memory/snapshots.hpp"
@@ -42,7 +43,7 @@ char* walk(char* at, const char* end, Visit visit) {
     loaded = std::max<const char*>(std::min(loaded, wanted), at + bytes);
     do {
       for (std::size_t line = 0; line < kLinesAtOnce; ++line, loaded += kCacheLineBytes)
-        prefetch_for_read(loaded);
+        prefetch_to_l2(loaded);
     } while (loaded < wanted);
     loaded = wanted;
     more = visit(entry, dead, bytes);
@@ -148,7 +149,7 @@ bool BlockSweeper::advance(Sweep& sweep) {
   }
   // Each step starts the cache misses of the slice that the next one settles.
   if (sweep.walked_to == sweep.victim.first()) {
-    prefetch_bytes(sweep.walked_to, kWalkAheadBytes, false);
+    prefetch_to_l2(sweep.walked_to, kWalkAheadBytes);
     if (sweep.victim.queue != Queue::kMain) walk_slice(sweep);
   }
   if (sweep.victim.queue == Queue::kMain && sweep.walked_to < sweep.victim.last())

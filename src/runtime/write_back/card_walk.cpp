@@ -4,6 +4,8 @@
 #include <array>
 #include <utility>
 
+#include "base/prefetch_to_l2.hpp"
+
 namespace farheap::runtime {
 namespace {
 
@@ -86,8 +88,7 @@ void CardWalk::prefetch_until(std::size_t end) {
     if (prefetched_ + 1 < entries_.size()) {
       bytes = std::min(bytes, static_cast<std::size_t>(entries_[prefetched_ + 1]->start() - start));
     }
-    prefetch_for_write(&entries_[prefetched_]->state);
-    prefetch_bytes(start, bytes, false);
+    prefetch_to_l2(start, bytes);
   }
 }
 

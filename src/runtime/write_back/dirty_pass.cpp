@@ -7,6 +7,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/prefetch_to_l2.hpp"
 #include "base/units.hpp"
 #include "runtime/tasks/scheduler.hpp"
 
@@ -37,6 +38,14 @@ constexpr Duration kLongestLead = 5ms;
 constexpr Duration kLongestNeglect = 1ms;
 constexpr std::size_t kBytesInAFew = 32 * kKiB;
 constexpr std::size_t kChargingStepBytes = 4 * kKiB;
+
+/// What the walk has not loaded, since it could only guess the length.
+void prefetch_rest(const Entry& entry) {
+  constexpr std::size_t kMostBytes = 2 * kKiB;
+  const std::size_t bytes = std::min(entry.bytes(), kMostBytes);
+  if (bytes <= Whereabouts::kUsualBytes) return;
+  prefetch_to_l2(entry.start() + Whereabouts::kUsualBytes, bytes - Whereabouts::kUsualBytes);
+}
 
 }  // namespace
 
@@ -266,7 +275,7 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places, IfSt
         if (if_stalled == IfStalled::kStop) break;
         continue;
       }
-      if (entry.bytes() > Whereabouts::kUsualBytes) entry.whereabouts().prefetch(false);
+      prefetch_rest(entry);
       shared[count++] = {&entry, hash};
       bytes += entry.bytes();
     }

@@ -12,6 +12,7 @@
 
 #include "base/bits.hpp"
 #include "base/pause_point.hpp"
+#include "base/prefetch_to_l2.hpp"
 #include "base/units.hpp"
 #include "protocol/checksum.hpp"
 #include "runtime/write_back/outbox.hpp"
@@ -102,9 +103,9 @@ void load_place(const Outbox::Copy& copy) {
   const std::size_t bytes = std::min(record_for(copy).encoded_bytes(), 2 * kKiB);
 #pragma GCC unroll 8
   for (std::size_t at = 0; at < kSureBytes; at += kCacheLineBytes) {
-    prefetch_for_write(copy.place + std::min(at + kCacheLineBytes, bytes) - 1);
+    prefetch_to_l2(copy.place + std::min(at + kCacheLineBytes, bytes) - 1);
   }
-  if (bytes > kSureBytes) prefetch_bytes(copy.place + kSureBytes, bytes - kSureBytes, true);
+  if (bytes > kSureBytes) prefetch_to_l2(copy.place + kSureBytes, bytes - kSureBytes);
 }
 
 void fill_place(Outbox::Copy& copy) {
