@@ -233,10 +233,10 @@ void BlockSweeper::prepare(Sweep& sweep, std::size_t end) const {
   for (; sweep.prepared < end; ++sweep.prepared) {
     const Candidate& resident = sweep.left[sweep.prepared];
     const std::array<const void*, 2> lines = {&store_.index.home_of(resident.hash), &sweep};
-    prefetch_for_write(lines[resident.was_hot && !sweep.is_moving ? 1 : 0]);
-    prefetch_bytes(resident.entry->start(), sizeof(Entry), true);
+    prefetch_to_l2(lines[resident.was_hot && !sweep.is_moving ? 1 : 0]);
+    prefetch_to_l2(resident.entry->start(), sizeof(Entry));
     if (!sweep.is_moving) continue;
-    Whereabouts{resident.entry, std::min(resident.bytes, Whereabouts::kMostBytes)}.prefetch(false);
+    prefetch_to_l2(resident.entry->start(), std::min<std::size_t>(resident.bytes, 2 * kKiB));
     store_.dirty.prefetch(*resident.entry);
   }
 }

@@ -251,6 +251,11 @@ std::size_t DirtyPass::save_few(Part& part, std::span<Entry* const> places, IfSt
   std::array<Resident, CardWalk::kFew> shared;  // NOLINT(*-member-init)
   std::size_t count = 0;
   std::size_t seen = 0;
+  // The walk has only brought these lines near, and each locked instruction would wait for one.
+  for (const Entry* place : places) {
+    prefetch_for_write(&place->state);
+    store_.dirty.prefetch(*place);
+  }
   const auto leave = [&](const Entry& entry) {
     part.busy.push_back({&container_of(entry), std::string(entry.key())});
   };

@@ -24,7 +24,9 @@ constexpr std::size_t kCopiesMadeTogether = 24;
 // Enough for a partition's shards. Copiers of mixed objects would keep each other waiting with
 // more.
 constexpr std::size_t kMostLockedLanes = 9;
+// Into the second-level cache, and from there into the first.
 constexpr std::size_t kPlacesLoadedAhead = 10;
+constexpr std::size_t kCopiesBroughtNear = 2;
 constexpr std::size_t kBytesCopiedTogether = 16 * kKiB;
 
 /// None is waited for, so they may be taken in any order.
@@ -97,15 +99,26 @@ std::uint32_t checksum_of(const Outbox::Copy& copy) {
   writer.add(record, charged_bytes);
 }
 
-// The first lines cost no branch.
-void load_place(const Outbox::Copy& copy) {
-  constexpr std::size_t kSureBytes = 8 * kCacheLineBytes;
-  const std::size_t bytes = std::min(record_for(copy).encoded_bytes(), 2 * kKiB);
+constexpr std::size_t kSureBytes = 8 * kCacheLineBytes;
+
+/// The first lines of a place, which cost no branch.
+void load_start(const char* place, std::size_t bytes, auto load) {
 #pragma GCC unroll 8
   for (std::size_t at = 0; at < kSureBytes; at += kCacheLineBytes) {
-    prefetch_to_l2(copy.place + std::min(at + kCacheLineBytes, bytes) - 1);
+    load(place + std::min(at + kCacheLineBytes, bytes) - 1);
   }
+}
+
+void load_place(const Outbox::Copy& copy) {
+  const std::size_t bytes = std::min(record_for(copy).encoded_bytes(), 2 * kKiB);
+  load_start(copy.place, bytes, [](const char* line) { prefetch_to_l2(line); });
   if (bytes > kSureBytes) prefetch_to_l2(copy.place + kSureBytes, bytes - kSureBytes);
+}
+
+void bring_near(const Outbox::Copy& copy) {
+  copy.entry->whereabouts().prefetch(false);
+  load_start(copy.place, record_for(copy).encoded_bytes(),
+             [](const char* line) { prefetch_for_write(line); });
 }
 
 void fill_place(Outbox::Copy& copy) {
@@ -127,6 +140,7 @@ class ReservedPlaces {
     for (std::size_t i = 0; i < std::min(count_, kPlacesLoadedAhead); ++i) load_place(*copies_[i]);
     for (std::size_t i = 0; i < count_; ++i) {
       if (i + kPlacesLoadedAhead < count_) load_place(*copies_[i + kPlacesLoadedAhead]);
+      if (i + kCopiesBroughtNear < count_) bring_near(*copies_[i + kCopiesBroughtNear]);
       fill_place(*copies_[i]);
     }
   }
