@@ -39,10 +39,9 @@ All logs stay in `build-logs/`.
 | | The other half | `tsan_build`, `tidy` |
 | | All, at idle priority | `build`, `newest_gcc`, `old_build` |
 | | All | `layers`, `format`, `scripts` |
-| 2 | An eighth, and at least two | `install`, `statements` |
-| | The rest | `tsan` |
-| 3 | All | `asan` |
-| 4 | All | `test`, `known_bugs` |
+| 2 | An eighth, and at least two | `install`, `statements`, `python` |
+| | The rest | `tsan`, `asan` |
+| 3 | All | `test`, `known_bugs` |
 | | All | `upgrade` |
 
 CTest starts the tests with the highest `COST` first, so give one to any that takes over 20 s under a sanitizer. Runs of
