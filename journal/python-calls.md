@@ -54,6 +54,21 @@ These are milliseconds, for 0.7 and for the new package, in three alternating ru
 | A loop over `items()` | 0.08–0.13 | 0.06–0.12 | 248–687 | 202–324 |
 | The same, storing each | 0.07–0.10 | 0.07–0.09 | 553–879 | 560–934 |
 
-An append from an iterator takes about twice as long. By reading, each batch now costs two wake-ups, and the iterator waits while it is copied. Copying on the iterator's own thread into a short queue should win that back, and was not tried. `to_pandas` converts a column with a null twice.
+An append from an iterator took about twice as long, and [with small batches no longer does](#copying-small-batches-on-the-callers-thread). `to_pandas` converts a column with a null twice.
 
 Appending 320 rows of 1 MiB on a budget of 32 MiB added 65 MiB to the process on four cores, and 81 on 32. It now adds 52 and 58, in one run each. That is still over the budget, and what holds the rest was not found.
+
+## Copying small batches on the caller's thread
+
+Each batch cost two wake-ups, since the iterator waited while the append's thread copied it. Now the caller copies a batch that fits in one slice, into a queue that holds one slice's bytes, and goes on.
+A larger batch is still lent, so that several threads copy it. So is one that cannot be imported: the append then meets the same fault, and fails as before. The caller gives up the GIL once for each copy, as it did for each wait.
+
+These are milliseconds, in six alternating runs on four crowded cores, each the best of 5 calls, or of 200 for the last row.
+
+| | Called from beneath the append, as in 0.7 | Each batch lent | Small batches copied |
+|---|---|---|---|
+| 2,000 batches of 100 rows | 35, 60, 64, 33, 52, 31 | 109, 78, 74, 91, 111, 79 | **36, 58, 29, 28, 29, 32** |
+| 31 of 65,536 | 119, 149, 175, 113, 96, 71 | 181, 140, 135, 124, 116, 145 | 160, 168, 156, 117, 119, 138 |
+| One of 10 | 0.03 to 0.05 | 0.10 to 0.34 | 0.11 to 0.42 |
+
+Large batches gained nothing that shows. Each must be copied before the next is asked for, which 0.7 wrongly did not wait for. A lone batch still pays for starting the append's thread.

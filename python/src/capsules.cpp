@@ -151,8 +151,12 @@ void refuse_lost_meanings(ArrowArrayStream& stream, bool drops_time_zones) {
   frame::ArrowOwner<ArrowSchema> schema;
   // The append reports a stream that has failed.
   if (stream.release == nullptr || stream.get_schema(&stream, schema.get()) != 0) return;
-  for (std::int64_t i = 0; i < schema.get()->n_children; ++i) {
-    const ArrowSchema& column = *schema.get()->children[i];
+  refuse_lost_meanings(*schema.get(), drops_time_zones);
+}
+
+void refuse_lost_meanings(const ArrowSchema& schema, bool drops_time_zones) {
+  for (std::int64_t i = 0; i < schema.n_children; ++i) {
+    const ArrowSchema& column = *schema.children[i];
     if (const std::string fault = lost_meaning(column, drops_time_zones); !fault.empty()) {
       const std::string_view name = column.name != nullptr ? column.name : "";
       throw InvalidArgument(fmt::format("the column {:?} {}", name, fault));

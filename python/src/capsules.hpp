@@ -35,6 +35,7 @@ std::vector<std::pair<std::string, std::string>> metadata_of(const py::handle& s
 
 /// Throws `InvalidArgument` for a column of which a frame would keep only the stored values: one
 /// with a time zone, or of an extension type.
+void refuse_lost_meanings(const ArrowSchema& schema, bool drops_time_zones);
 void refuse_lost_meanings(ArrowArrayStream& stream, bool drops_time_zones);
 
 }  // namespace farheap::python

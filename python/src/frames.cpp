@@ -99,12 +99,26 @@ Frame open_frame(const OpenHeap& open, const std::optional<std::string>& name) {
   });
 }
 
-Load::Append appending(const Frame& open, bool drops_time_zones, bool is_nan_null) {
-  return [=](ArrowArrayStream& stream, const std::stop_token& stop) {
-    refuse_lost_meanings(stream, drops_time_zones);
-    frame::append_stream(*open.frame, &stream, {.stop = {.token = stop}},
-                         is_nan_null ? frame::Nans::kAsNull : frame::Nans::kRefused);
-  };
+frame::Nans nans_for(bool is_nan_null) {
+  return is_nan_null ? frame::Nans::kAsNull : frame::Nans::kRefused;
+}
+
+void append_stream(const Frame& open, const py::capsule& rows, bool drops_time_zones,
+                   bool is_nan_null) {
+  long_call([=, stream = take_stream(rows)](const std::stop_token& stop) {
+    refuse_lost_meanings(*stream->get(), drops_time_zones);
+    frame::append_stream(*open.frame, stream->get(), {.stop = {.token = stop}},
+                         nans_for(is_nan_null));
+  });
+}
+
+Load start_load(const Frame& open, const py::capsule& schema, bool drops_time_zones,
+                bool is_nan_null) {
+  const frame::Nans nans = nans_for(is_nan_null);
+  return {schema, nans, [=](frame::BatchSource& source, const std::stop_token& stop) {
+            refuse_lost_meanings(source.schema(), drops_time_zones);
+            frame::append_batches(*open.frame, source, {.stop = {.token = stop}}, nans);
+          }};
 }
 
 void bind_rows(py::module_& module) {
@@ -161,18 +175,8 @@ void bind_frames(py::module_& module) {
            [](const Frame& open, const Rows& rows) {
              rows.run([open](const FrameView& view) { open.frame->append(view); });
            })
-      .def("append_stream",
-           [](const Frame& open, const py::capsule& rows, bool drops_time_zones, bool is_nan_null) {
-             long_call([append = appending(open, drops_time_zones, is_nan_null),
-                        stream = take_stream(rows)](const std::stop_token& stop) {
-               append(*stream->get(), stop);
-             });
-           })
-      .def("load",
-           [](const Frame& open, const py::capsule& schema, bool drops_time_zones,
-              bool is_nan_null) {
-             return Load(schema, appending(open, drops_time_zones, is_nan_null));
-           })
+      .def("append_stream", &append_stream)
+      .def("load", &start_load)
       .def("drop_rows_before",
            [](const Frame& open, std::uint64_t row) {
              long_call([=](const std::stop_token& stop) {

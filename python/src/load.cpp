@@ -2,14 +2,17 @@
 
 #include <unistd.h>
 
-#include <cerrno>
+#include <atomic>
 #include <condition_variable>
+#include <cstdint>
+#include <deque>
 #include <exception>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <utility>
+#include <variant>
 
+#include "base/default_floats.hpp"
 #include "capsules.hpp"
 #include "farheap/errors.hpp"
 #include "runtime/api/process_heaps.hpp"
@@ -17,47 +20,77 @@
 
 namespace farheap::python {
 
-struct Load::Line {
+struct Load::Line final : frame::BatchSource {
+  enum class Copying : std::uint8_t { kDone, kNoRoomYet, kLeftToAppend };
+  /// A copy of a few rows takes far more than their bytes.
+  static constexpr std::size_t kMostCopies = 64;
+
+  Line(frame::ArrowOwner<ArrowSchema> its_schema, frame::Nans its_nans)
+      : columns(std::move(its_schema)), nans(its_nans) {}
+
   const pid_t process = getpid();
   std::stop_source stop;
-  frame::ArrowOwner<ArrowSchema> schema;
+  frame::ArrowOwner<ArrowSchema> columns;
+  const frame::Nans nans;
+  /// For copies. It is zero until the append has asked for a batch.
+  std::atomic<std::size_t> room_bytes{0};
 
   std::mutex mutex;
   std::condition_variable_any changed;
-  /// One that is not live ends the stream.
-  std::optional<frame::ArrowOwner<ArrowArray>> offered;
+  std::deque<Next> offered;
+  std::size_t copied_bytes = 0;
   bool wants_batch = false;
   bool has_ended = false;
   std::exception_ptr error;
 
-  static Line& of(ArrowArrayStream* stream) { return *static_cast<Line*>(stream->private_data); }
-
-  /// It is lent, since the line outlives the append.
-  static int get_schema(ArrowArrayStream* stream, ArrowSchema* out) {
-    *out = *of(stream).schema.get();
-    out->release = [](ArrowSchema* lent) { lent->release = nullptr; };
-    return 0;
-  }
-  static int get_next(ArrowArrayStream* stream, ArrowArray* out) {
-    Line& line = of(stream);
-    std::unique_lock lock(line.mutex);
-    line.wants_batch = true;
-    line.changed.notify_all();
-    if (!line.changed.wait(lock, line.stop.get_token(), [&] { return line.offered.has_value(); })) {
-      return ECANCELED;
+  const ArrowSchema& schema() override { return *columns.get(); }
+  Next next(std::size_t slice_bytes) override {
+    room_bytes = slice_bytes;
+    std::unique_lock lock(mutex);
+    wants_batch = true;
+    if (offered.empty()) changed.notify_all();
+    if (!changed.wait(lock, stop.get_token(), [&] { return !offered.empty(); })) {
+      throw InvalidArgument("the batches were stopped, so nothing was appended");
     }
-    line.wants_batch = false;
-    *out = std::exchange(line.offered, std::nullopt)->take();
-    return 0;
+    wants_batch = false;
+    Next first = std::move(offered.front());
+    offered.pop_front();
+    if (const auto* copy = std::get_if<frame::CopiedBatch>(&first)) {
+      copied_bytes -= copy->bytes;
+      if (offered.size() < kMostCopies / 2) changed.notify_all();
+    }
+    return first;
+  }
+
+  void offer(Next batch) {
+    const std::scoped_lock lock(mutex);
+    if (const auto* copy = std::get_if<frame::CopiedBatch>(&batch)) copied_bytes += copy->bytes;
+    offered.push_back(std::move(batch));
+    changed.notify_all();
+  }
+
+  Copying copy(const ArrowArray& batch) try {
+    const DefaultFloats floats;
+    const std::size_t bytes = frame::imported_bytes(schema(), batch, 0, batch.length);
+    if (bytes > room_bytes) return Copying::kLeftToAppend;
+    {
+      std::unique_lock lock(mutex);
+      const bool may_go_on = changed.wait_for(lock, kBetweenSignalChecks, [&] {
+        return has_ended || (copied_bytes + bytes <= room_bytes && offered.size() < kMostCopies);
+      });
+      if (!may_go_on) return Copying::kNoRoomYet;
+      if (has_ended) return Copying::kLeftToAppend;
+    }
+    offer(frame::CopiedBatch{frame::import_rows(schema(), batch, 0, batch.length, nans), bytes});
+    return Copying::kDone;
+  } catch (const Error&) {
+    return Copying::kLeftToAppend;  // It meets the same fault, and fails.
   }
 
   void run(Append append) {
-    ArrowArrayStream stream{&get_schema, &get_next,
-                            [](ArrowArrayStream*) -> const char* { return "it was stopped"; },
-                            [](ArrowArrayStream* self) { self->release = nullptr; }, this};
     std::exception_ptr thrown;
     try {
-      std::exchange(append, {})(stream, stop.get_token());
+      std::exchange(append, {})(*this, stop.get_token());
     } catch (...) {
       thrown = std::current_exception();
     }
@@ -75,8 +108,8 @@ struct Load::Line {
   bool is_forked() const { return getpid() != process; }
 };
 
-Load::Load(const py::capsule& schema, Append append) : line_(std::make_shared<Line>()) {
-  line_->schema = take_schema(schema);
+Load::Load(const py::capsule& schema, frame::Nans nans, Append append)
+    : line_(std::make_shared<Line>(take_schema(schema), nans)) {
   std::thread(&Line::run, line_, std::move(append)).detach();
 }
 
@@ -84,19 +117,30 @@ Load::~Load() {
   if (line_ && !line_->is_forked()) line_->stop.request_stop();
 }
 
-void Load::add(const py::capsule& batch) { hand_over(take_array(batch)); }
+void Load::add(const py::capsule& batch) {
+  frame::ArrowOwner<ArrowArray> array = take_array(batch);
+  if (!try_copy(*array.get())) lend(std::move(array));
+}
 
-void Load::commit() { hand_over({}); }
+void Load::commit() { lend({}); }
 
-void Load::hand_over(frame::ArrowOwner<ArrowArray> batch) {
+bool Load::try_copy(const ArrowArray& batch) {
+  Line& line = *line_;
+  if (line.is_forked() || line.room_bytes == 0 || batch.release == nullptr || batch.length == 0) {
+    return false;
+  }
+  while (true) {
+    const Line::Copying result = short_call([&] { return line.copy(batch); });
+    if (result != Line::Copying::kNoRoomYet) return result == Line::Copying::kDone;
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+  }
+}
+
+void Load::lend(frame::ArrowOwner<ArrowArray> batch) {
   Line& line = *line_;
   if (line.is_forked()) throw Forked("the append began before a fork(), and this is the child");
-  {
-    const std::scoped_lock lock(line.mutex);
-    line.offered = std::move(batch);
-    line.changed.notify_all();
-  }
-  const auto is_done = [&] { return line.has_ended || (line.wants_batch && !line.offered); };
+  line.offer(std::move(batch));
+  const auto is_done = [&] { return line.has_ended || (line.wants_batch && line.offered.empty()); };
   while (!line.happens_within(kBetweenSignalChecks, is_done)) {
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   }

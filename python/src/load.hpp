@@ -1,5 +1,8 @@
 // An append whose batches Python hands over one by one. It runs on a thread of its own, so Ctrl-C
 // ends any wait, and no Python code runs beneath the library's. These calls need the GIL.
+//
+// The caller copies a batch that fits in a slice, and goes on at once. A larger one is lent to the
+// append, whose threads copy it together.
 #pragma once
 
 #include <functional>
@@ -7,16 +10,15 @@
 #include <stop_token>
 
 #include "bindings.hpp"
-#include "farheap/arrow.hpp"
-#include "frame/arrow/arrow_owner.hpp"
+#include "frame/arrow/append_stream.hpp"
 
 namespace farheap::python {
 
 class Load {
  public:
-  using Append = std::function<void(ArrowArrayStream&, const std::stop_token&)>;
+  using Append = std::function<void(frame::BatchSource&, const std::stop_token&)>;
 
-  Load(const py::capsule& schema, Append append);
+  Load(const py::capsule& schema, frame::Nans nans, Append append);
   Load(Load&&) = default;
   ~Load();
 
@@ -31,7 +33,9 @@ class Load {
  private:
   struct Line;
 
-  void hand_over(frame::ArrowOwner<ArrowArray> batch);
+  /// False if the append is to copy the batch, and to report whatever is wrong with it.
+  bool try_copy(const ArrowArray& batch);
+  void lend(frame::ArrowOwner<ArrowArray> batch);
 
   std::shared_ptr<Line> line_;
   bool has_outcome_ = false;

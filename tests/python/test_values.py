@@ -166,6 +166,24 @@ class ColumnTest(ValueCase):
 
         self.assertTrue(np.array_equal(self.stored(batches())["n"], np.repeat(range(20), 50_000)))
 
+    def test_small_and_large_batches_keep_their_order(self) -> None:
+        sizes = [1, 7, 0, *[3] * 200, 600_000, 2, 600_000, 600_000, *[1000] * 200]
+
+        def batches() -> Iterator[pa.RecordBatch]:
+            buffer = np.zeros(max(sizes), np.int64)
+            for number, size in enumerate(sizes):
+                buffer[:size] = number
+                yield pa.record_batch({"n": buffer[:size]})
+
+        self.assertTrue(np.array_equal(self.stored(batches())["n"],
+                                       np.repeat(range(len(sizes)), sizes)))
+
+    def test_a_bad_batch_among_small_ones_adds_nothing(self) -> None:
+        frame = self.heap.frame("rows")
+        with self.assertRaisesRegex(farheap.InvalidArgument, "NaN"):
+            frame.append(pa.record_batch({"x": [x]}) for x in [*[1.0] * 100, nan, 2.0])
+        self.assertEqual(frame.count(), 0)
+
 
 class PandasTest(ValueCase):
     def test_a_named_index_is_a_column(self) -> None:

@@ -38,6 +38,8 @@ class StreamSlice {
  public:
   StreamSlice(std::function<Batch()> copy, std::size_t bytes)
       : copy_(std::move(copy)), bytes_(bytes) {}
+  explicit StreamSlice(CopiedBatch copied)
+      : has_left_(true), rows_(std::move(copied.rows)), bytes_(copied.bytes) {}
 
   std::size_t bytes() const { return bytes_; }
   /// The batch is not read once this has returned.
@@ -61,20 +63,51 @@ class StreamSlice {
   const std::size_t bytes_;
 };
 
-class StreamSlicer {
+class StreamSource final : public BatchSource {
  public:
-  StreamSlicer(ArrowArrayStream& stream, Nans nans)
-      : stream_(std::exchange(stream, {})), nans_(nans) {
+  explicit StreamSource(ArrowArrayStream& stream) : stream_(std::exchange(stream, {})) {
     check(stream_.get()->get_schema(stream_.get(), schema_.get()));
   }
 
-  const ArrowSchema& schema() { return *schema_.get(); }
+  const ArrowSchema& schema() override { return *schema_.get(); }
+  Next next(std::size_t /*slice_bytes*/) override {
+    ArrowOwner<ArrowArray> batch;
+    check(stream_.get()->get_next(stream_.get(), batch.get()));
+    return batch;
+  }
+
+ private:
+  void check(int status) {
+    if (status == 0) return;
+    const char* message = stream_.get()->get_last_error(stream_.get());
+    throw InvalidArgument(
+        fmt::format("the Arrow stream failed, so nothing was appended: {}",
+                    message != nullptr ? message : fmt::format("error {}", status)));
+  }
+
+  ArrowOwner<ArrowArrayStream> stream_;
+  ArrowOwner<ArrowSchema> schema_;
+};
+
+class StreamSlicer {
+ public:
+  StreamSlicer(BatchSource& source, Nans nans)
+      : source_(source), schema_(source.schema()), nans_(nans) {}
+
+  const ArrowSchema& schema() const { return schema_; }
   std::uint64_t rows() const { return rows_; }
 
   /// One row, or rows that take about this much when imported. Null at the end.
   std::shared_ptr<StreamSlice> next(std::size_t bytes) {
     while (!batch_.is_live() || row_ == batch_.get()->length) {
-      if (!next_batch()) return nullptr;
+      release_batch();
+      BatchSource::Next given = source_.next(bytes);
+      if (auto* copied = std::get_if<CopiedBatch>(&given)) {
+        rows_ += copied->rows.size();
+        return std::make_shared<StreamSlice>(std::move(*copied));
+      }
+      batch_ = std::get<ArrowOwner<ArrowArray>>(std::move(given));
+      if (!batch_.is_live()) return nullptr;
     }
     const std::int64_t left = batch_.get()->length - row_;
     std::int64_t count = 0;
@@ -101,26 +134,16 @@ class StreamSlicer {
   }
 
  private:
-  bool next_batch() {
+  void release_batch() {
     // The other threads take slices from the front.
     for (; !slices_.empty(); slices_.pop_back()) slices_.back()->leave_batch();
     batch_ = {};
     row_ = 0;
-    check(stream_.get()->get_next(stream_.get(), batch_.get()));
-    return batch_.is_live();
   }
 
-  void check(int status) {
-    if (status == 0) return;
-    const char* message = stream_.get()->get_last_error(stream_.get());
-    throw InvalidArgument(
-        fmt::format("the Arrow stream failed, so nothing was appended: {}",
-                    message != nullptr ? message : fmt::format("error {}", status)));
-  }
-
-  ArrowOwner<ArrowArrayStream> stream_;
+  BatchSource& source_;
+  const ArrowSchema& schema_;
   const Nans nans_;
-  ArrowOwner<ArrowSchema> schema_;
   ArrowOwner<ArrowArray> batch_;
   std::vector<std::shared_ptr<StreamSlice>> slices_;
   std::size_t row_bytes_ = agents::kCellBytes;
@@ -165,7 +188,14 @@ std::uint64_t append_stream(DataFrame& frame, ArrowArrayStream* stream, const Qu
   if (stream == nullptr || stream->release == nullptr) {
     throw InvalidArgument("the Arrow stream is null or was released");
   }
-  StreamSlicer slicer(*stream, nans);
+  StreamSource source(*stream);
+  return append_batches(frame, source, options, nans);
+}
+
+std::uint64_t append_batches(DataFrame& frame, BatchSource& source, const QueryOptions& options,
+                             Nans nans) {
+  const DefaultFloats floats;
+  StreamSlicer slicer(source, nans);
   const Job job = unwrap(frame.with_options(options)).start();
   const Schema schema = schema_to_store(slicer.schema(), job.schema);
   const Resources& resources = job.resources;
