@@ -67,6 +67,7 @@ class Listener::Acceptor {
         handshakes_.pop_front();
       }
       start_handshake(std::move(socket), {peer, length}, std::move(memory));
+      if (options_.between_steps) options_.between_steps();
     }
   }
 
@@ -91,7 +92,8 @@ class Listener::Acceptor {
              [this, entry](const CloseReason& reason) {
                handshakes_.erase(entry);
                if (const auto on_refused = options_.on_refused) on_refused(reason);
-             }});
+             },
+         .between_steps = options_.between_steps});
   }
 
   void hand_over(std::list<Handshake>::iterator entry, Stream& stream) {

@@ -25,6 +25,8 @@ struct ListenerOptions {
   std::function<std::shared_ptr<void>()> reserve_handshake;
   /// Hears of each peer that was turned away, for logs and metrics.
   std::function<void(const CloseReason&)> on_refused;
+  /// A connection's handler of that name, for the time of its handshake.
+  std::function<void()> between_steps;
   /// Says which keys work, in place of the one secret. It must outlive every connection.
   Keyring* keyring = nullptr;
 };

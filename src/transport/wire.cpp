@@ -47,9 +47,10 @@ Wire::Wire(EventLoop& loop, FileDescriptor socket, const std::function<void(bool
       fault_timer_(std::in_place, loop, [on_ready] { on_ready(true); }) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   prefer_bbr(socket_);
-  // An idle connection to a host that has vanished ends in about a minute.
+  // An idle connection to a host that has vanished ends within about a minute. The kernel sends all
+  // probes that are due within two seconds in one go, which stops the core, so their times differ.
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 30 - (socket_.get() % 19));
   set_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(socket_, IPPROTO_TCP, TCP_KEEPCNT, 3);
   watcher_.emplace(loop, socket_.get(), [this, on_ready](Watcher::Events events) {

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "link_fixture.hpp"
@@ -67,6 +68,15 @@ TEST_F(ConnectionTest, MayBeDestroyedBetweenAnyTwoSteps) {
     });
     EXPECT_EQ(steps, last_step);
   }
+}
+
+TEST_F(ConnectionTest, AListenerGivesWayBetweenHandshakes) {
+  constexpr std::size_t kClients = 8;
+  std::set<std::size_t> counts_seen;
+  listen({.between_steps = [&] { counts_seen.insert(accepted.size()); }});
+  for (std::size_t i = 0; i < kClients; ++i) connect(secret);
+  run_until([&] { return accepted.size() == kClients; });
+  EXPECT_EQ(counts_seen.size(), kClients);
 }
 
 TEST_F(ConnectionTest, OneBufferGoesToTwoPeersAndIsThenReleased) {

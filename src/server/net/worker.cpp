@@ -182,6 +182,11 @@ void Worker::give_way() {
   }
 }
 
+void Worker::between_steps() {
+  wake_up();
+  give_way();
+}
+
 bool Worker::has_spare_time() { return pacer_.has_spare_time(Clock::now()); }
 
 bool Worker::look_for_reads() {
@@ -228,6 +233,7 @@ transport::ListenerOptions Worker::listener_options() {
               spdlog::warn("refused a connection: {}", reason.message);
             }
           },
+      .between_steps = std::bind_front(&Worker::between_steps, this),
       .keyring = &group_.keyring};
 }
 
@@ -264,11 +270,7 @@ transport::Connection::Handlers Worker::handlers_for(ConnectionId id) {
                 if (reason.orderly) replica_.on_host_closed(id);
                 end_link(id);
               },
-          .between_steps =
-              [this] {
-                wake_up();
-                give_way();
-              },
+          .between_steps = std::bind_front(&Worker::between_steps, this),
           .resize_buffer =
               [this, id](std::size_t bytes) { return link_memory_.resize_buffer(id, bytes); }};
 }

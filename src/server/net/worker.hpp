@@ -76,6 +76,7 @@ class Worker final : private Outputs {
   bool look_for_reads();
   void help_neighbours();
   void give_way();
+  void between_steps();
   bool take_turn();
   bool trim();
   void change_port(PortChange change);
