@@ -44,6 +44,20 @@ TEST_F(ReplicaTest, ServesReadsWhileAWatermarkPassesManyErasures) {
   EXPECT_GT(server(1).read_turns, kErasures / 100);
 }
 
+TEST_F(ReplicaTest, ServesReadsWhileAPullSearchesALongTail) {
+  constexpr std::size_t kWrites = 3000;
+  ASSERT_EQ(owner_at(1).write(1, std::vector(kWrites, Change{"key", "value"})), DataStatus::kOk);
+  set_members({{1}, filling(3, 1)});
+  publish();
+  std::size_t most_turns = 0;
+  for (int i = 0; i < 20; ++i) {
+    server(1).read_turns = 0;
+    step();
+    most_turns = std::max(most_turns, server(1).read_turns);
+  }
+  EXPECT_GT(most_turns, kWrites / 200);
+}
+
 TEST_F(ReplicaTest, RefusesEverythingFromAnEarlierOwner) {
   TestOwner old = owner_at(1);
   TestOwner slow(*this, 1);

@@ -274,7 +274,8 @@ class ShardCopy {
   using TakeObject = absl::FunctionRef<bool(protocol::ContainerId, const Object&)>;
   using Replaced = std::vector<std::pair<protocol::ContainerId, const Object*>>;
   void read_replaced(const Names& names, std::size_t most_bytes,
-                     absl::FunctionRef<void(const Replaced&)> take);
+                     absl::FunctionRef<void(const Replaced&)> take,
+                     absl::FunctionRef<void()> serve_reads);
   /// Offers all that is kept, from `cursor` on until `take` returns false, and updates the cursor.
   /// False if some unsaved write has left nothing, not even a stand-in.
   using TakeKept = absl::FunctionRef<bool(const KeyLog::Entry&)>;

@@ -238,13 +238,18 @@ bool ShardCopy::read_kept(std::optional<std::uint64_t>& cursor, TakeKept take) {
 }
 
 void ShardCopy::read_replaced(const Names& names, std::size_t most_bytes,
-                              absl::FunctionRef<void(const Replaced&)> take) {
+                              absl::FunctionRef<void(const Replaced&)> take,
+                              absl::FunctionRef<void()> serve_reads) {
+  constexpr std::size_t kEntriesPerStep = 128;
   const std::lock_guard hold(lock_);
   if (!can_pass_on_undo(names.contains(protocol::kDropsContainer))) return;
   Replaced found;
   std::size_t bytes = 0;
   bool corrupt = false;
+  std::size_t entries = 0;
   tail_.read_from(0, [&](const KeyLog::Entry& entry) {
+    // Reads take no lock.
+    if (++entries % kEntriesPerStep == 0) serve_reads();
     if (entry.replaced == nullptr || entry.version <= saved_) return true;
     const auto keys = names.find(entry.container);
     if (keys == names.end()) return true;

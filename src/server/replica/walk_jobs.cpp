@@ -162,8 +162,10 @@ class PullJob final : public Job {
     }
     bool awaits_flash = false;
     if (!unsaved_.empty()) {
-      shard_.read_replaced(unsaved_, protocol::kPageBytes,
-                           [&](const auto& replaced) { awaits_flash = !add_replaced(replaced); });
+      shard_.read_replaced(
+          unsaved_, protocol::kPageBytes,
+          [&](const auto& replaced) { awaits_flash = !add_replaced(replaced); },
+          [this] { outputs_.serve_reads(); });
     }
     if (awaits_flash) return refusal_if(walk_.lane().is_flash_stalled(), id_);
     // A copy that was dropped meanwhile looks empty, which must not pass for the end.
