@@ -336,6 +336,40 @@ TEST_F(Flash, ADriveThatHangsSendsReadersToTheOtherCopyAndHoldsUpNoWrite) {
   expect_all(first_);
 }
 
+TEST_F(Flash, ARepairAsksForLittleAtATimeOnlyWhileMissesWaitForTheDrive) {
+  save(0, 1000, 3000);
+  const auto reads_for_a_pull = [this](protocol::ServerId puller) {
+    server(1).flash->hangs = true;
+    const std::uint64_t before = report(1).reads;
+    set_members({{1}, filling(puller, 1)});
+    publish();
+    for (int i = 0; i < 8; ++i) step(1ms);
+    const std::uint64_t reads = report(1).reads - before;
+    server(1).flash->hangs = false;
+    run_for(30s);
+    EXPECT_EQ(fill_state(puller), protocol::FillState::kDone);
+    lane().flash()->reader.forget();
+    return reads;
+  };
+  EXPECT_GT(reads_for_a_pull(3), 2U);
+  ASSERT_EQ(first_.read_datagram("0"), protocol::ReadStatus::kFound);
+  EXPECT_THAT(reads_for_a_pull(4), testing::AnyOf(1U, 2U));
+}
+
+TEST_F(Flash, ValuesSpillInOneSmallBatchAtATimeWhileMissesWaitForTheDrive) {
+  server(1).holdings.store().flash()->note_miss(Instant() + 24h);
+  server(1).flash->hangs = server(2).flash->hangs = true;
+  save(0, 100, 10'000);
+  run_for(1s);
+  EXPECT_GT(report(1).written_bytes, 0U);
+  EXPECT_LE(report(1).written_bytes, 32 * kKiB);
+  EXPECT_GT(report(2).written_bytes, 512 * kKiB);
+  server(1).flash->hangs = server(2).flash->hangs = false;
+  run_for(1s);
+  EXPECT_EQ(report(1).spilled_bytes, 100U * 10'000);
+  expect_all(first_);
+}
+
 TEST_F(Flash, OverwritesWriteUnderTwoBytesForEachAndStayWithinTheFile) {
   constexpr std::size_t kKeys = 16'000;
   constexpr std::size_t kBatch = 1000;

@@ -58,6 +58,12 @@ std::uint64_t FlashSpace::room_bytes() const {
   return free_bytes() - std::min<std::uint64_t>(free_bytes(), reserved_blocks() * block_bytes());
 }
 
+void FlashSpace::note_miss(Instant now) {
+  constexpr Duration kMissesExpectedFor = std::chrono::milliseconds(10);
+  if (!has_misses(now + kMissesExpectedFor))
+    misses_until_.store(now + (2 * kMissesExpectedFor), std::memory_order_relaxed);
+}
+
 void FlashSpace::note_sound_read() {
   if (!has_failures_.load(std::memory_order_relaxed)) return;
   const std::lock_guard lock(mutex_);

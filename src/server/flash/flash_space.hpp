@@ -22,6 +22,7 @@
 #include <set>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "server/flash/flash_device.hpp"
 
 namespace farheap::server {
@@ -95,6 +96,11 @@ class FlashSpace {
   std::uint64_t room_bytes() const;
   void add_stalled_writers(int count) { stalled_writers_ += count; }
 
+  /// A program's miss has had to wait for the drive. A miss waits behind all that the drive has
+  /// been asked for, so while they keep coming, every worker asks for little else at a time.
+  void note_miss(Instant now);
+  bool has_misses(Instant now) const { return now < misses_until_.load(std::memory_order_relaxed); }
+
   /// A read has ended, after any retries.
   void note_sound_read();
   /// Returns true if so many places have now failed in a row that it is no mere bad patch.
@@ -124,6 +130,7 @@ class FlashSpace {
   const std::size_t largest_value_bytes_;
   std::vector<Block> blocks_;
   std::atomic<std::size_t> free_count_;
+  std::atomic<Instant> misses_until_{};
   std::atomic<int> stalled_writers_{0};
   std::atomic<bool> has_failures_{false};
   std::atomic<int> failing_readers_{0};

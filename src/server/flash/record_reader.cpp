@@ -48,9 +48,9 @@ RecordReader::Result RecordReader::read(const RecordName& name, Access access,
   }
   const std::uint64_t next = read->range.first + kWalkReadBytes;
   // Reading ahead must not push out the bytes that are being returned.
-  const bool may_read_ahead = next_position_ - read->position < kBufferBytes / 2;
-  if (is_first_use && access == Access::kInWalk && name.value_bytes < kFlashPageBytes &&
-      may_read_ahead && next < space_.written_end(name.place)) {
+  const bool has_room = next_position_ - read->position < kBufferBytes / 2;
+  if (is_first_use && access == Access::kInWalk && name.value_bytes < kFlashPageBytes && has_room &&
+      may_read_ahead() && next < space_.written_end(name.place)) {
     find_or_start(walks_range(next, 0), access);
   }
   return {Status::kLoaded, *value};
@@ -84,6 +84,11 @@ RecordReader::Range RecordReader::own_range(const RecordName& name) {
           flash_page_end(name.place + record_bytes(name.value_bytes))};
 }
 
+// What a walk needs next is always read, so no walk can starve another.
+bool RecordReader::may_read_ahead() const {
+  return walk_bytes_under_way_ < kWalkReadBytes || !space_.has_misses(now_);
+}
+
 RecordReader::Read* RecordReader::find(const RecordName& name, Access access) {
   const Range own = own_range(name);
   const bool has_neighbours = access == Access::kInWalk && name.value_bytes < kFlashPageBytes;
@@ -115,7 +120,8 @@ RecordReader::Read* RecordReader::find_or_start(Range range, Access access) {
     position += kBufferBytes - (position % kBufferBytes);
   if (!make_room(position + bytes)) return nullptr;
   next_position_ = position + bytes;
-  Read& read = recent_.emplace_back(Read{next_tag_++, range, block_use, position, sound_reads_});
+  Read& read =
+      recent_.emplace_back(Read{next_tag_++, range, block_use, position, sound_reads_, access});
   by_range_[range] = &read;
   start(read);
   return &read;
@@ -138,6 +144,7 @@ void RecordReader::start(Read& read) {
   ++read.attempts;
   ++under_way_;
   bytes_under_way_ += bytes;
+  if (read.access == Access::kInWalk) walk_bytes_under_way_ += bytes;
   ++reads_;
   read_bytes_ += bytes;
   queue_->add({read.tag, false, read.range.first, {bytes_of(read), bytes}});
@@ -146,7 +153,9 @@ void RecordReader::start(Read& read) {
 void RecordReader::end(Read& read, bool succeeded) {
   read.state = succeeded ? State::kRead : State::kFailed;
   --under_way_;
-  bytes_under_way_ -= read.range.second - read.range.first;
+  const std::size_t bytes = read.range.second - read.range.first;
+  bytes_under_way_ -= bytes;
+  if (read.access == Access::kInWalk) walk_bytes_under_way_ -= bytes;
   ++progress_;
 }
 
@@ -159,6 +168,7 @@ void RecordReader::poll() {
 }
 
 void RecordReader::tick(Instant now) {
+  now_ = now;
   if (now - looked_at_ < kLookInterval) return;
   looked_at_ = now;
   poll();  // The process may have been paused.

@@ -41,7 +41,10 @@ class RecordReader {
   /// the record's first. Wrong bytes count only if no read has given a sound record meanwhile.
   Result read(const RecordName& name, Access access, bool has_failed_before);
   /// Only starts to. False if too much is under way.
-  bool prefetch(const RecordName& name, Access access) { return find(name, access) != nullptr; }
+  bool prefetch(const RecordName& name, Access access) {
+    return (access == Access::kAlone || may_read_ahead()) && find(name, access) != nullptr;
+  }
+  void note_miss() { space_.note_miss(now_); }
 
   /// Starts what has been asked for, and takes note of what has ended.
   void poll();
@@ -71,6 +74,7 @@ class RecordReader {
     std::uint64_t block_use = 0;
     std::uint64_t position = 0;  // In the ring, counted from the first lap.
     std::uint64_t sound_reads_before = 0;
+    Access access = Access::kAlone;
     State state = State::kUnderWay;
     std::uint8_t attempts = 0;
     std::uint32_t looks = 0;  // So many have found it under way.
@@ -79,6 +83,7 @@ class RecordReader {
   };
 
   static Range own_range(const RecordName& name);
+  bool may_read_ahead() const;
   Read* find(const RecordName& name, Access access);
   Range walks_range(std::uint64_t start, std::uint64_t least_end) const;
   Read* find_or_start(Range range, Access access);
@@ -101,8 +106,10 @@ class RecordReader {
   std::uint64_t next_position_ = 0;
   std::size_t under_way_ = 0;
   std::size_t bytes_under_way_ = 0;
+  std::size_t walk_bytes_under_way_ = 0;
   std::uint64_t progress_ = 0;
   std::uint64_t sound_reads_ = 0;
+  Instant now_;
   /// Time is counted in looks, so that this process's own pauses blame no drive.
   Instant looked_at_;
   /// The record at which the drive came to count as failing. It is held until it can be read.

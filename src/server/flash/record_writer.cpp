@@ -8,6 +8,7 @@ namespace farheap::server {
 namespace {
 
 constexpr std::size_t kUsualFlashBatchBytes = std::size_t{256} << 10;
+constexpr std::size_t kGentleFlashBatchBytes = std::size_t{32} << 10;
 constexpr std::uint8_t kMostWriteAttempts = 2;
 constexpr Duration kLongestFlashWrite = std::chrono::seconds(5);
 
@@ -23,8 +24,11 @@ RecordWriter::Room RecordWriter::make_room(std::size_t value_bytes, bool for_cle
   };
   if (is_gathering()) {
     const Batch& batch = batches_.back();
-    if (fits_block() && (batch.bytes == 0 || batch.bytes + bytes <= kUsualFlashBatchBytes))
+    const std::size_t most_bytes = is_gentle_ ? kGentleFlashBatchBytes : kUsualFlashBatchBytes;
+    if (fits_block() && (batch.bytes == 0 || batch.bytes + bytes <= most_bytes))
       return Room::kReady;
+    if (is_gentle_ && batches_.size() > 1 && !batches_[batches_.size() - 2].succeeded)
+      return Room::kBusy;
     flush();
   }
   if (batches_.size() == kBatches) return Room::kBusy;

@@ -37,6 +37,8 @@ class RecordWriter {
                                        absl::FunctionRef<bool(char*)> copy);
   /// Starts to write what has been gathered.
   void flush();
+  /// A gentle writer has one small batch under way at a time.
+  void set_gentle(bool is_gentle) { is_gentle_ = is_gentle; }
 
   void poll();
   /// Tells the space whether a write has been under way for seconds, or all have failed for as
@@ -81,6 +83,7 @@ class RecordWriter {
     Instant last;
   };
   std::optional<Failures> failing_;
+  bool is_gentle_ = false;
   bool has_new_failure_ = false;
   bool is_stalled_ = false;
   std::atomic<std::uint64_t> written_bytes_{0};

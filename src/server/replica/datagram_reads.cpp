@@ -91,6 +91,7 @@ bool DatagramReads::load_values(std::size_t number, Lane& lane) {
     } else if (lane.is_flash_stalled()) {
       wanted.tables = nullptr;
     } else {
+      lane.flash()->reader.note_miss();
       has_all = false;
     }
   }

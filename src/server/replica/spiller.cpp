@@ -12,6 +12,8 @@ constexpr std::array<std::uint64_t, 3> kPromotesBelow{0, 87, 92};
 /// From here on, spilling must keep up with the writes, or they will be refused.
 constexpr std::uint64_t kHurriesFrom = 93;
 constexpr int kStepsInAHurry = 8;
+/// From here on, it goes before misses too.
+constexpr std::uint64_t kIgnoresMissesFrom = 96;
 /// A walk costs about 15 ns an object, so this is some 0.5 us for each 256 B that it spills.
 constexpr std::uint64_t kUsualGainBytes = 8;
 constexpr Duration kLeastRoundGap = std::chrono::milliseconds(2);
@@ -32,6 +34,7 @@ void Spiller::tick(Instant now) {
   now_ = now;
   flash_.reader.tick(now);
   flash_.writer.tick(now);
+  flash_.writer.set_gentle(flash_.space.has_misses(now) && memory_percent() < kIgnoresMissesFrom);
 }
 
 bool Spiller::wants_ticks() const {
