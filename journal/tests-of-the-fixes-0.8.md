@@ -37,7 +37,7 @@ None is among CI's. The first seven fail without the fix that met them too, and 
 | 880001287 | `--disks --losses` | A heap that never opened, and saved nothing, is counted as losing a copy. |
 | 881103689 | `--disks --forgets --accepts-losses --absences` | A heap that was sealed in mid-run refuses an open, which the workload does not allow for. |
 | 881301529 | `--disks --flash --clones` | [A snapshot takes late writes](bugs/snapshot-takes-a-write-that-is-sent-again.md). |
-| 137 | `--publishes --disks` | **Not traced, and perhaps new.** The copies never become equal after an old disk arrives just before a publication. A build from a few commits earlier passed, but any change moves a seed's course. |
+| 137 | `--publishes --disks` | [A copy misses its last watermark](bugs/published-copy-misses-its-last-watermark.md), and keeps a tombstone. The bug is old, and has since been fixed. |
 | 140007 | The program simulator | **Not traced.** An open waits 4.2 s for its last owner, where 4 are allowed. |
 
 `tests/sim/audit.cpp` expects the first version to be `table@1`, so a seed in which a recovery makes the numbers jump would fail falsely. None did in 1,150.

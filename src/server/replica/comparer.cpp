@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.hpp"
+#include "protocol/published_heap.hpp"
 #include "protocol/sealed_heap.hpp"
 
 namespace farheap::server {
@@ -145,7 +146,7 @@ void Comparer::judge(Copy& copy, const Name& name) {
   }
   switch (copy.check->verdict()) {
     case CopyCheck::Verdict::kSound:
-      shard.mark_compared(copies, holdings_.self(), copy.check->extent());
+      pass(copy, name.second);
       return copy.check.reset();
     case CopyCheck::Verdict::kOld:
       FARHEAP_CHECK(copy.check->is_replaceable());
@@ -166,6 +167,23 @@ void Comparer::judge(Copy& copy, const Name& name) {
     if (copy.asked.contains(holder)) continue;
     ask(copy, name, holder, protocol::AskState{name.first, name.second, copies.epoch});
   }
+}
+
+void Comparer::pass(const Copy& copy, protocol::ShardIndex index) {
+  const CopyCheck& check = copy.check.value();  // NOLINT(bugprone-unchecked-optional-access)
+  protocol::Extent extent = check.extent();
+  // No owner will send a published heap's last watermark again.
+  const protocol::CopyState* twin =
+      protocol::is_published(*copy.record) ? check.find_twin_with_later_watermark() : nullptr;
+  if (twin != nullptr) {
+    // Other copies go by these to tell what the tail no longer has.
+    extent.last_saved = twin->extent.last_saved;
+    extent.saved_in = twin->extent.saved_in;
+    extent.undated_before = twin->extent.undated_before;
+    extent.written_in = std::max(extent.written_in, extent.saved_in);
+  }
+  copy.heap->shard(index).mark_compared(copy.record->shards[index], holdings_.self(), extent);
+  if (twin != nullptr) merger_.raise_watermark(copy.heap, index, copy.generation, twin->saved);
 }
 
 void Comparer::ask(Copy& copy, const Name& name, protocol::ServerId holder,

@@ -72,6 +72,7 @@ class Comparer {
   void follow(Copy& copy, protocol::ShardIndex index,
               std::shared_ptr<const protocol::HeapRecord> record) const;
   void judge(Copy& copy, const Name& name);
+  void pass(const Copy& copy, protocol::ShardIndex index);
   void ask(Copy& copy, const Name& name, protocol::ServerId holder,
            protocol::DataRequest::Body body);
   void take_answer(const Request& request, protocol::ServerId holder,

@@ -329,6 +329,19 @@ CopyCheck::Verdict CopyCheck::verdict() const {
   return may_go && is_replaceable() ? Verdict::kOld : kept;
 }
 
+const protocol::CopyState* CopyCheck::find_twin_with_later_watermark() const {
+  const Version reach = std::max(own_.extent.through, own_.saved);
+  for (const auto& [holder, answer] : answers_) {
+    const protocol::CopyState& twin = answer.state;
+    if (is_complete(self_) && is_complete(holder) && twin.saved > own_.saved &&
+        twin.extent.last_saved > own_.extent.last_saved &&
+        reach >= std::max(twin.extent.last_saved, twin.newest)) {
+      return &twin;
+    }
+  }
+  return nullptr;
+}
+
 protocol::Extent CopyCheck::extent() const {
   protocol::Extent extent = own_.extent;
   const Version reach = std::max(extent.through, own_.saved);

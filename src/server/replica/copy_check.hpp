@@ -67,6 +67,8 @@ class CopyCheck {
   bool has_heard_every_holder() const;
   /// The copy's own, with the tails that it has merged.
   protocol::Extent extent() const;
+  /// A complete twin with a later watermark and no other write than this complete copy, or null.
+  const protocol::CopyState* find_twin_with_later_watermark() const;
 
  private:
   /// Epochs of one of the copy's spans that are in doubt.

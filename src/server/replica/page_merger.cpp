@@ -385,6 +385,24 @@ DataStatus PageMerger::apply_run(const std::shared_ptr<HeapCopy>& heap, protocol
   return book(heap, shard, applied);
 }
 
+void PageMerger::raise_watermark(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                                 std::uint64_t generation, protocol::Version saved) {
+  book(heap, shard, heap->shard(shard).fill(lane_, generation, saved, {}, {}));
+  upkeep_.offer(heap, shard);
+}
+
+bool PageMerger::replace_corrupt(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                                 const ContainerWrite& sound) {
+  ShardCopy& copy = heap->shard(shard);
+  const Damage damage{sound.container, {sound.write.hash, sound.write.hash}, sound.write.version};
+  if (!copy.holds_corrupt(damage) || !run_.add(*heap, shard, sound)) return false;
+  const ContainerWrite& write = run_.prepare().front();
+  if (run_.room().for_any)
+    book(heap, shard, copy.replace_corrupt(lane_, copy.progress().generation, damage, write));
+  run_.clear();
+  return !copy.holds_corrupt(damage);
+}
+
 DataStatus PageMerger::book(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
                             const Applied& applied) {
   heap->book_change(applied.growth_bytes);

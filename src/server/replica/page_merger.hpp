@@ -42,7 +42,13 @@ class PageMerger {
   protocol::DataStatus merge_twins_tail(const std::shared_ptr<HeapCopy>& heap,
                                         protocol::ShardIndex shard, std::uint64_t generation,
                                         PageDecoder& page);
-  /// The same, but it leaves out everything else in the page.
+  /// For a copy that has every write up to there.
+  void raise_watermark(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                       std::uint64_t generation, protocol::Version saved);
+  /// Replaces that version of the object, if it is held corrupt. Returns whether it did.
+  bool replace_corrupt(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard,
+                       const ContainerWrite& sound);
+  /// As `merge`, but it leaves out everything else in the page.
   protocol::DataStatus merge_saved_tombstones(const Fill& fill, PageDecoder& page);
   /// The same for a page of `kKeptForUndo`. It sets `has_all` if the source vouches for it.
   protocol::DataStatus merge_kept(const Fill& fill, PageDecoder& page, bool& has_all);

@@ -1,6 +1,4 @@
 // Publishing, leases and readers, each under one forced fault.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/published_heap.hpp"
 #include "sim/hazards/hazard_test.hpp"
 
@@ -161,10 +159,29 @@ TEST_F(PublishedOnAnOldDisk, KeepsNoTombstoneIfThatHasTheLastWatermark) {
   EXPECT_FALSE(keeps_tombstone(5s));
 }
 
-// Expected to fail: journal/bugs/published-copy-misses-its-last-watermark.md.
-TEST_F(PublishedOnAnOldDisk, KnownBugKeepsATombstoneIfThatLacksIt) {
-  const bool is_kept = keeps_tombstone(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_kept), "is_kept");
+TEST_F(PublishedOnAnOldDisk, KeepsNoTombstoneIfThatLacksIt) { EXPECT_FALSE(keeps_tombstone(0s)); }
+
+TEST_F(PublishedOnAnOldDisk, StillRefillsAnOlderTwinOnceItHasTakenTheWatermark) {
+  start({.shards = 1, .disks = 3});
+  const std::size_t first = holder(0, 0);
+  const std::size_t second = holder(0, 1);
+  world.run_for(5s);
+  const SimulatedDisk::Image before_the_write = sim.disk(second)->image();
+  const Ticket written = owner->write({{0, 100}});
+  while (written->outcome == Outcome::kPending) world.run_for(10us);
+  const SimulatedDisk::Image before_the_watermark = sim.disk(first)->image();
+  publish();
+  for (const std::size_t server : {first, second}) {
+    sim.spoil_disk(server, [&](SimulatedDisk& disk) {
+      disk.restore(server == first ? before_the_watermark : before_the_write);
+    });
+    sim.start_server(server);
+    world.run_for(10s);
+  }
+  open_to_read();
+  owner->read_each_copy(0);
+  read_all();
+  EXPECT_EQ(stored(holder(0, 0), 0), stored(holder(0, 1), 0));
 }
 
 TEST_F(PublishedHeap, IsReadWhileEveryShardMovesAway) {
