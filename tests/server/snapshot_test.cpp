@@ -57,6 +57,42 @@ TEST_F(SnapshotTest, KeepsWhatALateDropSweepsOut) {
   expect_as_frozen();
 }
 
+/// The copy has write 9, and lacks 3 to 8.
+class SnapshotWithAGap : public SnapshotTest {
+ protected:
+  void freeze_after(const Change& ninth) {
+    ASSERT_EQ(owner.write(9, {ninth}), Status::kOk);
+    reader.ask_for<protocol::Frozen>(protocol::Freeze{});
+    ASSERT_EQ(reader.status_of(protocol::Thaw{}), Status::kOk);
+  }
+};
+
+TEST_F(SnapshotWithAGap, HidesWritesThatAreSentAgain) {
+  freeze_after({"other", "9", kContainer + 1});
+  ASSERT_EQ(owner.write(1, {{"a", "1"}, {"b", "2"}, {"a", "3"}, {"c", "4"}, {"b", std::nullopt}}),
+            Status::kOk);
+  ASSERT_EQ(owner.read("a"), "3");
+  expect_as_frozen();
+  owner.write(10, {{"a", "10"}, {"c", "11"}}, 9);
+  expect_as_frozen();
+}
+
+TEST_F(SnapshotWithAGap, HidesADropThatIsSentAgain) {
+  freeze_after({"other", "9", kContainer + 1});
+  ASSERT_EQ(owner.write(3, {drop_through(2), {"c", "4"}}), Status::kOk);
+  ASSERT_EQ(owner.read("a"), std::nullopt);
+  expect_as_frozen();
+  owner.write(10, {}, 9);
+  expect_as_frozen();
+}
+
+TEST_F(SnapshotWithAGap, BringsNothingBackThatItsOwnDropHadErased) {
+  freeze_after(drop_through(8));
+  ASSERT_EQ(owner.write(3, {{"a", "3"}}), Status::kOk);
+  EXPECT_THAT(reader.ask_for<protocol::ScanResult>(protocol::Scan{0, kContainer}).items,
+              ::testing::IsEmpty());
+}
+
 TEST_F(SnapshotTest, EndsRatherThanCopyAValueThatThereIsNoMemoryFor) {
   constexpr std::size_t kValueBytes = std::size_t{4} << 20;
   ASSERT_EQ(owner.write(3, {{"large", std::string(kValueBytes, 'x')}}), Status::kOk);

@@ -12,14 +12,14 @@ namespace {
 
 constexpr std::size_t kSnapshotSliceBytes = std::size_t{24} << 10;
 
-/// The live objects up to a version in a short stretch of hashes, in order.
+/// A snapshot's live objects in a short stretch of hashes, in order.
 struct Listing {
   std::vector<HashedObject> objects;
   std::optional<std::uint64_t> end;
 };
 
-Listing list_up_to(Lane& lane, protocol::Version cut, const ShardSnapshots::Tables& tables,
-                   std::uint64_t from_hash) {
+Listing list_shown(Lane& lane, absl::FunctionRef<bool(protocol::Version)> shows,
+                   const ShardSnapshots::Tables& tables, std::uint64_t from_hash) {
   Listing all;
   std::vector<HashedObject> listed;
   for (Table* table : tables) {
@@ -31,7 +31,7 @@ Listing list_up_to(Lane& lane, protocol::Version cut, const ShardSnapshots::Tabl
     if (end) all.end = std::min(*end, all.end.value_or(*end));
     std::erase_if(listed, [&](const HashedObject& found) {
       return (found.object->erased() && !table->blocks_listing(found)) ||
-             found.object->version() > cut;
+             !shows(found.object->version());
     });
     const auto added = all.objects.insert(all.objects.end(), listed.begin(), listed.end());
     std::ranges::inplace_merge(all.objects, added, {}, &HashedObject::hash);
@@ -83,11 +83,13 @@ std::int64_t whole_footprint(const Table& table) {
 
 bool ShardSnapshots::begin(SnapshotId id, protocol::Version cut, protocol::Version saved) {
   if (snapshots_.size() == protocol::kMostSnapshots) return false;
+  auto* const memory = &store_.metadata();
   snapshots_.emplace(id, Snapshot{.id = id,
                                   .cut = cut,
                                   .saved = saved,
-                                  .parts = decltype(Snapshot::parts)(&store_.metadata()),
-                                  .later_tables = std::pmr::set<const Table*>(&store_.metadata())});
+                                  .parts = decltype(Snapshot::parts)(memory),
+                                  .later_tables = std::pmr::set<const Table*>(memory),
+                                  .late_writes = std::pmr::set<protocol::Version>(memory)});
   return true;
 }
 
@@ -96,9 +98,15 @@ void ShardSnapshots::thaw(SnapshotId id) {
     found->second.is_frozen = false;
 }
 
-std::optional<protocol::Version> ShardSnapshots::cut_of(SnapshotId id) const {
-  const auto found = snapshots_.find(id);
-  return found == snapshots_.end() ? std::nullopt : std::optional(found->second.cut);
+// What mends a corrupt object is not hidden, since no reader has had that object.
+bool ShardSnapshots::Snapshot::is_late(protocol::ContainerId container, const Write& write,
+                                       const Object* old) const {
+  if (write.version > cut || write.version <= saved) return false;
+  const auto part = parts.find(container);
+  const Table* replaced = part != parts.end() ? part->second.replaced.get() : nullptr;
+  const Object* kept = replaced != nullptr ? replaced->find(write.hash, write.key) : nullptr;
+  return (kept == nullptr || kept->version() < write.version) &&
+         (old == nullptr || (old->version() < write.version && is_sound(write.hash, *old)));
 }
 
 bool ShardSnapshots::is_frozen() const {
@@ -167,18 +175,16 @@ void ShardSnapshots::prefetch(std::span<const ContainerWrite> writes) const {
 }
 
 void ShardSnapshots::before_write(Lane& lane, protocol::ContainerId container, const Table& table,
-                                  const Write& write) {
-  if (table.empty()) {
-    for (auto& [id, snapshot] : snapshots_) {
-      if (write.version > snapshot.cut) snapshot.later_tables.insert(&table);
-    }
-  }
+                                  const Write& write, std::optional<protocol::Version> drop) {
   const Object* old = table.find_or_stray(write.hash, write.key);
-  if (old == nullptr) return;
-  if (old->key() != write.key) return end_all(lane);  // Nobody knows what this replaces.
-  if (old->erased()) return;
+  // Nobody knows what this replaces.
+  if (old != nullptr && old->key() != write.key) return end_all(lane);
   for (auto& [id, snapshot] : snapshots_) {
-    if (write.version > snapshot.cut) keep(lane, snapshot, container, write.hash, *old);
+    if (drop && snapshot.shows(*drop)) continue;
+    if (snapshot.is_late(container, write, old)) snapshot.late_writes.insert(write.version);
+    if (snapshot.shows(write.version)) continue;
+    if (table.empty()) snapshot.later_tables.insert(&table);
+    if (old != nullptr && !old->erased()) keep(lane, snapshot, container, write.hash, *old);
   }
 }
 
@@ -192,7 +198,7 @@ void ShardSnapshots::before_removal(Lane& lane, protocol::ContainerId container,
 
 void ShardSnapshots::keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container,
                           std::uint64_t hash, const Object& object) {
-  if (object.version() > snapshot.cut || snapshot.lacked_room) return;
+  if (!snapshot.shows(object.version()) || snapshot.lacked_room) return;
   const std::optional<MemoryBudget::Charge> room = reserve_copy(store_.budget(), object);
   if (!room) {
     snapshot.lacked_room = true;
@@ -214,7 +220,7 @@ std::unique_ptr<Table> ShardSnapshots::offer_dropped(protocol::ContainerId conta
   const auto shared = std::make_shared<std::unique_ptr<Table>>(std::move(table));
   for (auto& [id, snapshot] : snapshots_) {
     const bool is_later = snapshot.later_tables.erase(shared->get()) > 0;
-    if (is_later || drop <= snapshot.cut || snapshot.lacked_room ||
+    if (is_later || snapshot.shows(drop) || snapshot.lacked_room ||
         snapshot.parts[container].dropped) {
       continue;
     }
@@ -235,7 +241,8 @@ SnapshotRead ShardSnapshots::read(Lane& lane, SnapshotId id, protocol::Container
     if (part->second.dropped) tables.push_back(part->second.dropped->get());
   }
   const std::uint64_t from_hash = cursor.value_or(0);
-  auto [objects, end] = list_up_to(lane, snapshot.cut, tables, from_hash);
+  const auto shows = [&](protocol::Version version) { return snapshot.shows(version); };
+  auto [objects, end] = list_shown(lane, shows, tables, from_hash);
   const auto blocks = [&](const HashedObject& found) {
     return found.stray ||
            (found.object->version() > snapshot.saved && !is_sound(found.hash, *found.object));
@@ -305,12 +312,11 @@ SnapshotRead ShardCopy::read_snapshot(Lane& lane, SnapshotId id, protocol::Conta
                                       std::optional<std::uint64_t>& cursor,
                                       ShardSnapshots::Take take) {
   const std::lock_guard hold(lock_);
-  const std::optional<protocol::Version> cut = snapshots_ ? snapshots_->cut_of(id) : std::nullopt;
-  if (!cut) return SnapshotRead::kGone;
+  if (!snapshots_ || !snapshots_->contains(id)) return SnapshotRead::kGone;
   ShardSnapshots::Tables tables;
   if (Table* table = tables_->find(container)) tables.push_back(table);
   for (const DroppedTable& dropped : dropped_tables_) {
-    if (dropped.container == container && dropped.table && dropped.version > *cut)
+    if (dropped.container == container && dropped.table && !snapshots_->shows(id, dropped.version))
       tables.push_back(dropped.table.get());
   }
   return snapshots_->read(lane, id, container, std::move(tables), cursor, take);

@@ -3,8 +3,8 @@
 //
 // A snapshot is the objects up to a version, its *cut*. Each is either still in its table, or has
 // been copied aside by the write that replaced it. A dropped table is kept whole, unless it was
-// made after the cut. An unsaved write up to the cut that the copy lacked shows once it is sent
-// again. None of this is logged or repaired. Every call needs the copy's lock.
+// made after the cut. An unsaved write up to the cut that the copy lacked is *late*, and counts as
+// one after the cut. None of this is logged or repaired. Every call needs the copy's lock.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -56,8 +56,11 @@ class ShardSnapshots {
   void end(Lane& lane, SnapshotId id);
   void end_all(Lane& lane);
   bool empty() const { return snapshots_.empty(); }
-  /// Empty once it has ended.
-  std::optional<protocol::Version> cut_of(SnapshotId id) const;
+  bool contains(SnapshotId id) const { return snapshots_.contains(id); }
+  /// Whether that write came before the snapshot.
+  bool shows(SnapshotId id, protocol::Version version) const {
+    return snapshots_.at(id).shows(version);
+  }
   bool is_frozen() const;
 
   /// For whoever spills the tables that are kept. A name may have no table.
@@ -66,9 +69,9 @@ class ShardSnapshots {
 
   /// Lets the cache misses of `before_write` overlap.
   void prefetch(std::span<const ContainerWrite> writes) const;
-  /// Call these two before the table changes.
+  /// Call these two before the table changes. `drop` is the one that has taken the table, if any.
   void before_write(Lane& lane, protocol::ContainerId container, const Table& table,
-                    const Write& write);
+                    const Write& write, std::optional<protocol::Version> drop = {});
   void before_removal(Lane& lane, protocol::ContainerId container, const HashedObject& found);
   /// Returns the table unless it is needed.
   std::unique_ptr<Table> offer_dropped(protocol::ContainerId container, protocol::Version drop,
@@ -93,8 +96,15 @@ class ShardSnapshots {
     bool is_frozen = true;
     std::pmr::map<protocol::ContainerId, Part> parts;
     std::pmr::set<const Table*> later_tables;
+    std::pmr::set<protocol::Version> late_writes;
     std::int64_t borrowed_bytes = 0;
     bool lacked_room = false;  // Then it keeps nothing.
+
+    bool shows(protocol::Version version) const {
+      return version <= cut && !late_writes.contains(version);
+    }
+    /// `old` is what the table has of the write's key.
+    bool is_late(protocol::ContainerId container, const Write& write, const Object* old) const;
   };
 
   void keep(Lane& lane, Snapshot& snapshot, protocol::ContainerId container, std::uint64_t hash,

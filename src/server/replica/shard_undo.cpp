@@ -155,8 +155,10 @@ Table& ShardCopy::table_of(DroppedTable& dropped) {
 void ShardCopy::keep_dropped_write(Lane& lane, const ContainerWrite& change, Merging& merging) {
   DroppedTable* dropped = find_drop_of(change);
   if (dropped == nullptr) return;
-  if (snapshots_)
-    snapshots_->before_write(lane, change.container, table_of(*dropped), change.write);
+  if (snapshots_) {
+    snapshots_->before_write(lane, change.container, table_of(*dropped), change.write,
+                             dropped->version);
+  }
   const Table::Change made = Table::Writer(table_of(*dropped)).merge(lane, change.write, false);
   store_.count_as_discarded(made.footprint_bytes);
   follow_change(lane, change, made, merging);
