@@ -55,7 +55,7 @@ Each verdict is against the manual of 0.7.0. Files that only gained tests, asser
 | Operations: when etcd is lost | An owner that the leader cannot ask gets `Fenced`. | Weaker. It happens without `--force` too, and releases the heap. The promises still say "silence never takes a heap", and "nothing is lost; open heaps read and save". |
 | Operations, and the command line | `accept-loss` seals a frozen heap. A server with its copies does not stop. `heap get` and `heap roots` refuse a sealed heap. | Less available, as the [cost of a fix](one-history.md#what-it-costs). |
 | Failures: with disks | A last copy that "seems to lack a saved write" seals the heap. | Right for an old copy. For a sound one it is the open bug above, which reads here as a rule. |
-| Servers: disks | A checkpoint goes without a value after 30 tries. | An open bug that reads as a rule. The disk has that value sound, in the files that the checkpoint replaces. It takes a bad page of flash, and no twin for 30 s. `UnreadValue.KnownBug*` now shows it. |
+| Servers: disks | A checkpoint goes without a value after 30 tries. | An open bug that reads as a rule. The disk has that value sound, in the files that the checkpoint replaces. It takes a bad page of flash, and no twin for 30 s. It has [since been fixed](bugs/checkpoint-leaves-out-an-unreadable-value.md). |
 | Sizing: flash | A drive's errors no longer end its server. | Stronger |
 | Types: changing a type | Copied owning fields behind a `Ptr` are freed only by `collect`. No object gives one up meanwhile. New writes wait for 50 ms at a time. | Narrower than 0.7, whose way lost data. The first is a leak that reads as a rule. |
 | Types: what is compared | A root of 0.7 learns its formats and inner codecs from the first new program. | No weaker. It is silent, so it belongs among the limits. |

@@ -1,5 +1,4 @@
 // A checkpoint must not replace a sound value on the disk with one that flash did not give.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/units.hpp"
@@ -39,11 +38,20 @@ class UnreadValue : public testing::Test {
     flash.bad_place = table.find(table.hash_of(key), key)->record().value().place;
     server->holdings.store().lane(0).flash()->reader.forget();
   }
-  bool has_checkpoint() {
-    return std::ranges::any_of(disk.list(), [](const auto& file) {
-      const auto name = disk_format::CheckpointName::parse(file.first);
-      return name && name->copy.shard == 0;
-    });
+  std::string checkpoint() {
+    for (const auto& [file, bytes] : disk.list()) {
+      const auto name = disk_format::CheckpointName::parse(file);
+      if (name && name->copy.shard == 0) return file;
+    }
+    return "";
+  }
+  bool has_checkpoint() { return !checkpoint().empty(); }
+  void await_checkpoint_in_a_long_log() {
+    for (int second = 0; second < 25; ++second) write_to_other_shard(kKiB);
+    for (int second = 0; second < 20 && !has_checkpoint(); ++second)
+      write_to_other_shard(64 * kKiB);
+    ASSERT_TRUE(has_checkpoint());
+    for (int second = 0; second < 3; ++second) write_to_other_shard(kKiB);
   }
   std::string value_after_power_cut() {
     server.reset();
@@ -87,21 +95,50 @@ TEST_F(UnreadValue, HoldsUpWritesRatherThanLetTheLogFillTheDisk) {
 
 TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotHoldUpTheLogForGood) {
   break_drive();
+  disk.fail_reads("");
   for (int second = 0; second < 25; ++second) write_to_other_shard(kKiB);
   EXPECT_FALSE(has_checkpoint());
   for (int second = 0; second < 20 && !has_checkpoint(); ++second) write_to_other_shard(64 * kKiB);
   EXPECT_TRUE(has_checkpoint());
 }
 
-// Expected to fail: journal/changed-tests-0.8.md. The checkpoint replaces files that have it sound.
-TEST_F(UnreadValue, KnownBugThatNobodyEverGivesIsLostFromTheDiskToo) {
+TEST_F(UnreadValue, ThatNoOtherCopyGivesIsReadFromTheLog) {
   break_drive();
-  for (int second = 0; second < 25; ++second) write_to_other_shard(kKiB);
-  for (int second = 0; second < 20 && !has_checkpoint(); ++second) write_to_other_shard(64 * kKiB);
-  ASSERT_TRUE(has_checkpoint());
+  await_checkpoint_in_a_long_log();
+  const Table& table = *server->copy(0).held()->find(1);
+  const std::uint64_t hash = table.hash_of(script.key(0, 1));
+  EXPECT_TRUE(is_sound(hash, *table.find(hash, script.key(0, 1))));
+  EXPECT_EQ(value_after_power_cut(), std::string(256, 's'));
+}
+
+TEST_F(UnreadValue, IsReadFromTheLastCheckpointThoughTheDiskFailsForAMoment) {
   for (int second = 0; second < 3; ++second) write_to_other_shard(kKiB);
-  const std::string value = value_after_power_cut();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, std::string(256, 's')), "value");
+  ASSERT_TRUE(has_checkpoint());
+  const std::string first = checkpoint();
+  break_drive();
+  server->take(script.write(0, {{1, script.key(0, 2), "another"}}));
+  disk.fail_reads("");
+  for (int second = 0; second < 36; ++second) write_to_other_shard(kKiB);
+  EXPECT_EQ(checkpoint(), first);
+  disk.fail_reads({});
+  for (int second = 0; second < 5; ++second) write_to_other_shard(kKiB);
+  EXPECT_NE(checkpoint(), first);
+  EXPECT_EQ(value_after_power_cut(), std::string(256, 's'));
+}
+
+TEST_F(UnreadValue, ThatAnUnsavedWriteHasReplacedIsStillKeptForUndo) {
+  break_drive();
+  server->take(script.write(0, {{1, script.key(0, 1), "unsaved"}}));
+  await_checkpoint_in_a_long_log();
+  EXPECT_EQ(value_after_power_cut(), "unsaved");
+  std::vector<std::string> kept;
+  std::optional<std::uint64_t> cursor;
+  server->copy(0).read_kept(cursor, [&](const KeyLog::Entry& entry) {
+    std::string scratch;
+    kept.emplace_back(entry.replaced->value(scratch));
+    return true;
+  });
+  EXPECT_EQ(kept, std::vector{std::string(256, 's')});
 }
 
 }  // namespace

@@ -1,13 +1,10 @@
 #include "server/disk/checkpointer.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <string>
 #include <utility>
 
 #include "base/check.hpp"
-#include "server/replica/filler.hpp"
 
 namespace farheap::server {
 namespace {
@@ -19,8 +16,6 @@ constexpr std::uint64_t kLeastStepEffortBytes = 256;
 constexpr std::size_t kStepBytes = std::size_t{24} << 10;
 constexpr std::size_t kTailEntriesPerStep = 64;
 constexpr std::size_t kFetchedObjectBytes = 8 * kCacheLineBytes;
-/// They are a second apart.
-constexpr int kLeastTriesWithoutValue = 30;
 
 }  // namespace
 
@@ -28,6 +23,7 @@ void Checkpointer::tick(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + kLogTickInterval;
   log_.tick(now, holdings_.ledger().server_balance().used_bytes);
+  unread_.tick();
 }
 
 bool Checkpointer::step() {
@@ -59,6 +55,7 @@ bool Checkpointer::begin() {
   if (!cut) return log_.end_claim(*name), false;
   heap_ = std::move(heap);
   shard_ = name->shard;
+  unread_.begin(heap_, shard_);
   file_ = std::make_shared<CheckpointFile>(log_, *name, *cut);
   newest_at_start_ = cut->start.marks.newest;
   written_drop_ = {};
@@ -126,11 +123,12 @@ std::optional<std::uint64_t> Checkpointer::write_some(protocol::ContainerId cont
   return next;
 }
 
-const Object* Checkpointer::load(const Object& object, Access access) {
+const Object* Checkpointer::load(protocol::ContainerId container, const Object& object,
+                                 std::optional<std::uint64_t> hash) {
   if (!object.spilled()) return &object;
   const std::uint64_t corrupt_before = lane_.flash()->corrupt_loads;
-  const Object* loaded = lane_.load(object, access);
-  unread_count_ += lane_.flash()->corrupt_loads - corrupt_before;
+  const Object* loaded = lane_.load(object, hash ? Access::kInWalk : Access::kAlone);
+  if (lane_.flash()->corrupt_loads != corrupt_before) unread_.add(container, object, hash);
   awaits_value_ = loaded == nullptr;
   return loaded;
 }
@@ -142,13 +140,8 @@ std::optional<std::uint64_t> Checkpointer::load_listed(protocol::ContainerId con
       if (!lane_.prefetch(*found.object, Access::kInWalk)) break;
       continue;
     }
-    const std::size_t unread_before = unread_count_;
-    found.object = load(*found.object, Access::kInWalk);
-    if (found.object == nullptr) {
-      awaited = found.hash;
-    } else if (unread_count_ != unread_before && unread_.size() < Filler::kMostMended) {
-      unread_.push_back({container, {found.hash, found.hash}, found.object->version()});
-    }
+    found.object = load(container, *found.object, found.hash);
+    if (found.object == nullptr) awaited = found.hash;
   }
   // A scan lists again the strays before its start.
   if (awaited && *awaited <= next_hash_) listed_.clear();
@@ -172,7 +165,7 @@ void Checkpointer::write_tail() {
     if (bytes >= kStepBytes) return false;
     if (entry.replaced != nullptr) {
       // NOLINTNEXTLINE(*-const-cast): only whoever pops an entry changes what it names.
-      entry.replaced = const_cast<Object*>(load(*entry.replaced, Access::kAlone));
+      entry.replaced = const_cast<Object*>(load(entry.container, *entry.replaced, {}));
       if (entry.replaced == nullptr) return false;
     }
     bytes += (kStepBytes / kTailEntriesPerStep) +
@@ -195,6 +188,12 @@ void Checkpointer::write_tail() {
 void Checkpointer::put(Batch& batch, protocol::ContainerId container, std::string_view key,
                        const Object& object) {
   file_->expect_value(object.value_bytes());
+  if (const auto* value = unread_.find(container, object.version()); value && value->key == key) {
+    batch.put_head(container,
+                   {.key = key, .version = object.version(), .checksum = value->checksum},
+                   value->bytes.size());
+    return batch.put(std::string_view(value->bytes));
+  }
   batch.put_head(container,
                  {.key = key,
                   .version = object.version(),
@@ -214,16 +213,8 @@ Batch& Checkpointer::begin_objects() {
   return batch;
 }
 
-// A value that neither this drive nor another copy has given for so long is lost. Waiting on would
-// stop every heap's writes for good.
-bool Checkpointer::must_await_mend(const Log::CopyName& name) {
-  return unread_count_ != 0 &&
-         (tries_without_value_[name] < kLeastTriesWithoutValue || !log_.is_outrunning());
-}
-
 void Checkpointer::end() {
-  const Log::CopyName name{heap_->id(), shard_};
-  const bool lacks_values = std::exchange(awaits_value_, false) || must_await_mend(name);
+  const bool lacks_values = std::exchange(awaits_value_, false) || unread_.hold_up_checkpoint();
   const bool is_whole = copy().end_checkpoint() && !file_->has_failed() && !lacks_values;
   if (is_whole) {
     FARHEAP_CHECK(!container_ && !next_in_tail_);
@@ -233,21 +224,7 @@ void Checkpointer::end() {
   }
   log_.set_awaits_flash(lacks_values);
   if (lacks_values) log_.rest_from_checkpoints();
-  if (is_whole) tries_without_value_.erase(name);
-  if (unread_count_ != 0) {
-    if (is_whole || ++tries_without_value_[name] == 1) {
-      spdlog::warn(
-          "flash_file does not give {} values of shard {} of heap {:016x}, so its checkpoint {}",
-          unread_count_, shard_, heap_->id(), is_whole ? "lacks them" : "waits");
-    }
-    holdings_.fills().add(std::shared_ptr<Fill>(new Fill{.heap = heap_,
-                                                         .shard = shard_,
-                                                         .generation = copy().progress().generation,
-                                                         .only_mends = true,
-                                                         .pulled_all = true,
-                                                         .put_off = std::exchange(unread_, {})}));
-    unread_count_ = 0;
-  }
+  unread_.end(is_whole);
   upkeep_.offer(heap_, shard_);
   file_ = nullptr;
   heap_ = nullptr;

@@ -4,18 +4,14 @@
 // So a checkpoint shows some of the writes that came after its start. That does no harm, for the
 // same reason as in a fill: those writes are merged in again by version, and the copy forgets no
 // tombstone meanwhile. Any other change, such as a rollback or a mend, makes it start again.
-//
-// A value that flash does not give is still sound on the disk. So a checkpoint that lacks one is
-// given up, and the value is mended first.
 #pragma once
 
-#include <deque>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "server/disk/checkpoint_file.hpp"
+#include "server/disk/unread_values.hpp"
 #include "server/replica/holdings.hpp"
 #include "server/replica/outputs.hpp"
 #include "server/replica/upkeep_queue.hpp"
@@ -24,11 +20,19 @@ namespace farheap::server {
 
 class Checkpointer {
  public:
-  Checkpointer(Log& log, Holdings& holdings, Lane& lane, Outputs& outputs, UpkeepQueue& upkeep)
-      : log_(log), holdings_(holdings), lane_(lane), outputs_(outputs), upkeep_(upkeep) {}
+  Checkpointer(Log& log, Holdings& holdings, Lane& lane, Outputs& outputs, UpkeepQueue& upkeep,
+               PageMerger& merger)
+      : log_(log),
+        holdings_(holdings),
+        lane_(lane),
+        outputs_(outputs),
+        upkeep_(upkeep),
+        unread_(log, holdings, merger) {}
 
   void tick(Instant now);
-  bool wants_ticks() const { return file_ != nullptr || log_.wants_ticks(); }
+  bool wants_ticks() const {
+    return file_ != nullptr || log_.wants_ticks() || unread_.wants_ticks();
+  }
   /// Returns whether there was anything to do.
   bool step();
   /// Stays well ahead of so many new bytes of log, however busy the worker is.
@@ -42,8 +46,8 @@ class Checkpointer {
   /// Cuts the list at a value that is on its way from flash, and returns the hash of that.
   std::optional<std::uint64_t> load_listed(protocol::ContainerId container);
   /// As `Lane::load`, but it takes note of a value that cannot be read.
-  const Object* load(const Object& object, Access access);
-  bool must_await_mend(const Log::CopyName& name);
+  const Object* load(protocol::ContainerId container, const Object& object,
+                     std::optional<std::uint64_t> hash);
   void write_tail();
   void put(Batch& batch, protocol::ContainerId container, std::string_view key,
            const Object& object);
@@ -56,7 +60,7 @@ class Checkpointer {
   Lane& lane_;
   Outputs& outputs_;
   UpkeepQueue& upkeep_;
-  std::map<Log::CopyName, int> tries_without_value_;  // Since each copy's last checkpoint.
+  UnreadValues unread_;
   Instant next_tick_;
   std::uint64_t effort_bytes_ = 0;
 
@@ -71,8 +75,6 @@ class Checkpointer {
   std::optional<std::uint64_t> next_in_tail_;
   std::vector<HashedObject> listed_;
   bool awaits_value_ = false;
-  std::size_t unread_count_ = 0;
-  std::deque<Damage> unread_;
 };
 
 }  // namespace farheap::server

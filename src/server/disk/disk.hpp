@@ -45,8 +45,10 @@ class Disk {
   virtual void rename(const std::string& file, const std::string& to, Done done) = 0;
   /// It outlasts a power cut once it is done. A file that does not exist is no error.
   virtual void remove(const std::string& file, Done done) = 0;
+  /// Calls `reads` where it may block in `read`, in turn with the changes.
+  virtual void in_background(std::function<void()> reads) = 0;
 
-  // These block, and so are only for a server that is starting or ending.
+  // These block, and so are only for that, or for a server that is starting or ending.
   /// Each file's size.
   virtual std::map<std::string, std::uint64_t> list() = 0;
   /// What lies beyond the file's end reads as zeros. Throws `Unreadable`. Any thread may call it.

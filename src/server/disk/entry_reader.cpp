@@ -19,11 +19,12 @@ bool matches_checksum(std::string_view bytes, std::uint32_t salt) {
 }  // namespace
 
 EntryReader::EntryReader(Disk& disk, std::uint32_t salt, std::vector<File> files,
-                         std::size_t window_bytes)
+                         std::size_t window_bytes, std::launch ahead)
     : disk_(disk),
       salt_(salt),
       files_(std::move(files)),
       window_bytes_(window_bytes),
+      launch_(ahead),
       file_(files_.begin()),
       end_(files_.at(0).first) {}
 
@@ -31,7 +32,7 @@ std::span<const disk_format::Entry> EntryReader::next() {
   Window& window = windows_[turn_++ % 2];
   ahead_.valid() ? ahead_.get() : fill(window);
   if (!has_read_all()) {
-    ahead_ = std::async(std::launch::async, [this, &other = windows_[turn_ % 2]] { fill(other); });
+    ahead_ = std::async(launch_, [this, &other = windows_[turn_ % 2]] { fill(other); });
   }
   return window.entries;
 }

@@ -23,8 +23,10 @@ class EntryReader {
     disk_format::Position synced = 0;  // No batch that starts by this entry was torn.
   };
 
-  /// Beyond the first window, another thread reads and checks while the caller works.
-  EntryReader(Disk& disk, std::uint32_t salt, std::vector<File> files, std::size_t window_bytes);
+  /// Beyond the first window, another thread reads and checks while the caller works, unless
+  /// `ahead` is deferred.
+  EntryReader(Disk& disk, std::uint32_t salt, std::vector<File> files, std::size_t window_bytes,
+              std::launch ahead = std::launch::async);
   EntryReader(const EntryReader&) = delete;
   EntryReader& operator=(const EntryReader&) = delete;
   ~EntryReader() = default;
@@ -53,6 +55,7 @@ class EntryReader {
   const std::uint32_t salt_;
   const std::vector<File> files_;
   const std::size_t window_bytes_;
+  const std::launch launch_;
   std::array<Window, 2> windows_;
   std::size_t turn_ = 0;
   std::vector<File>::const_iterator file_;

@@ -96,6 +96,11 @@ void FileDisk::remove(const std::string& file, Done done) {
   request({file, make, std::move(done)});
 }
 
+void FileDisk::in_background(std::function<void()> reads) {
+  request({"", [reads = std::move(reads)](OpenFile& /*none*/) { return reads(), 0; },
+           [](std::error_code /*error*/) {}});
+}
+
 int FileDisk::write(const std::string& file, std::string_view bytes, OpenFile& open_file) {
   if (const int error = open_to_write(file, open_file); error != 0) return error;
   if (faults_ && faults_->has(DiskFaults::kFull)) return ENOSPC;

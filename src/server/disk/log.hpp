@@ -22,6 +22,7 @@
 #include "base/spin_lock.hpp"
 #include "server/disk/batch.hpp"
 #include "server/disk/disk.hpp"
+#include "server/disk/entry_reader.hpp"
 #include "server/disk/sync_mark.hpp"
 
 namespace farheap::server {
@@ -147,6 +148,8 @@ class Log {
   /// is the first entry after that checkpoint began.
   void end_claim(CopyName name, Position born = 0, Checkpoint checkpoint = {0, 0, 0},
                  Position from = 0);
+  /// The files that have the copy's objects. They stay until its next checkpoint, or its end.
+  std::vector<EntryReader::File> files_of(CopyName name);
   /// A checkpoint could not be written, so none is tried for a while.
   void rest_from_checkpoints();
   /// Whether the last checkpoint was given up for want of a value on flash.

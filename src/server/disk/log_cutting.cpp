@@ -4,8 +4,8 @@
 // checkpoints hold beyond that footprint. So each byte that is saved is written about 2.3 times,
 // and the files hold about twice the stored bytes at most.
 //
-// Files are read only at a start, so one could rot unseen. Each is therefore replaced once a week,
-// from memory, which scrubbing checks.
+// Files are seldom read but at a start, so one could rot unseen. Each is therefore replaced once a
+// week, from memory, which scrubbing checks.
 #include <algorithm>
 
 #include "server/disk/log.hpp"
@@ -52,6 +52,20 @@ void Log::end_claim(CopyName name, Position born, Checkpoint checkpoint, Positio
   }
   proceed(std::move(hold));
   on_progress_();
+}
+
+std::vector<EntryReader::File> Log::files_of(CopyName name) {
+  const Hold hold(lock_);
+  std::vector<EntryReader::File> files;
+  const auto found = contents_.copies.find(name);
+  if (found == contents_.copies.end()) return files;
+  if (const Checkpoint& checkpoint = found->second.checkpoint; checkpoint.last != 0)
+    files.push_back({disk_format::CheckpointName{name, checkpoint.last}.file(), checkpoint.bytes});
+  for (const Segment& segment : contents_.segments) {
+    if (segment.first <= std::min(found->second.last, synced()))
+      files.push_back({disk_format::segment_file(segment.first), segment.bytes, segment.first});
+  }
+  return files;
 }
 
 void Log::rest_from_checkpoints() {

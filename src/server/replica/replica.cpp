@@ -34,7 +34,7 @@ Replica::Replica(Holdings& holdings, std::size_t worker, const agents::Registry&
       readers_(holdings, worker, page_bytes),
       follows_restored_heaps_(worker == 0 && holdings.archive() != nullptr) {
   if (Archive* archive = holdings.archive()) {
-    checkpointer_.emplace(archive->log(), holdings, lane_, outputs, upkeep_);
+    checkpointer_.emplace(archive->log(), holdings, lane_, outputs, upkeep_, merger_);
   }
   if (lane_.flash() != nullptr) spiller_.emplace(holdings, worker, outputs);
   lane_.enter();

@@ -98,6 +98,11 @@ void SimulatedDisk::remove(const std::string& file, Done done) {
   request({file, make, std::move(done)});
 }
 
+void SimulatedDisk::in_background(std::function<void()> reads) {
+  request({"", [reads = std::move(reads)] { return reads(), std::error_code(); },
+           [](std::error_code /*error*/) {}});
+}
+
 bool SimulatedDisk::fails_for(const std::string& file) const {
   return fails_checkpoints && file.ends_with(server::disk_format::kUnfinishedSuffix);
 }

@@ -62,6 +62,7 @@ class SimulatedDisk final : public server::Disk {
   void sync(const std::string& file, Done done) override;
   void rename(const std::string& file, const std::string& to, Done done) override;
   void remove(const std::string& file, Done done) override;
+  void in_background(std::function<void()> reads) override;
   std::map<std::string, std::uint64_t> list() override;
   void read(const std::string& file, std::uint64_t offset, std::span<char> into) override;
   void finish() override;
