@@ -46,5 +46,6 @@ With it, 2,300 seeds of each pass. Of 3,000 fresh seeds of two other modes that 
 ## What is left
 
 - If nothing shows that etcd went back, `--force` freezes nothing. That takes a copy of etcd's files, an old or empty note, and no heard server with a later roll.
-- A server that the leader has never heard of freezes nothing either. Its history is disputed when it returns, unless the pool's is more than 64 records ahead of it.
+- A server that the leader has never heard of freezes nothing either. Its history is disputed when it returns, unless the pool's is more than 64 records ahead of it. `ForgottenWitnessesAndNoNote.KnownBug*` shows the stale open.
+  No rule can prevent that open. Take two pools with the same backup and the same two servers. In one, those servers slept, were forgotten, and others went on. In the other, nothing happened. With no note, and the later servers out of reach, the leader gets the same bytes in both, and in the second `pool recover` must open the heap. So nothing was built for it. Only a list of servers from the operator could tell them apart.
 - Of two recoveries' frozen heaps, all wait for every missed server but one if any rests on sleepers.

@@ -1,5 +1,6 @@
 // etcd goes back to a time that only servers which have slept since can vouch for.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "coordinator/model_pool.hpp"
 
@@ -112,6 +113,16 @@ TEST_F(ForgottenWitnessesAndNoNote, WaitForAnOperatorUnderEveryLeader) {
   set_state({3, 4}, ModelServer::State::kRunning);
   EXPECT_EQ(recover().verdict, Verdict::kOk);
   EXPECT_EQ(take_over().record.value().owner_epoch, 3U);
+}
+
+// Expected to fail: journal/one-history.md. No node that the leader hears knows of 3 and 4.
+TEST_F(ForgottenWitnessesAndNoNote, KnownBugTheHeapOpensOnOlderCopiesAfterARecovery) {
+  ASSERT_EQ(recover().verdict, Verdict::kOk);
+  const Verdict verdict = take_over().verdict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, Verdict::kOk), "verdict");
+  set_state({3, 4}, ModelServer::State::kRunning);
+  run_for(2s);
+  EXPECT_THAT(take_over().message, ::testing::HasSubstr("two histories"));
 }
 
 class ForgottenWitnessesAndASnapshot : public ForgottenWitnesses {

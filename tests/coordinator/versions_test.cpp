@@ -65,6 +65,23 @@ TEST_F(Versions, ANumberIsNeverUsedAgain) {
   EXPECT_EQ(protocol::shown_name(publish(open("three")).record.value()), "table@3");
 }
 
+TEST_F(Versions, ANumberIsNotUsedAgainThoughEtcdHasLostItsRemoval) {
+  start(3);
+  publish(open("one"));
+  const testing::MemoryStore backup = store;
+  publish(open("two"));
+  ASSERT_EQ(insist_on("heap.remove", {{"heap", "table@2"}, {"force", true}}).verdict, Verdict::kOk);
+  restart_coordinator(0);
+  run_for(2s);
+  store = backup;
+  restart_coordinator(0);
+  run_for(2s);
+  ASSERT_EQ(recover().verdict, Verdict::kOk);
+  restart_coordinator(0);
+  run_for(2s);
+  EXPECT_EQ(protocol::shown_name(publish(open("three")).record.value()), "table@3");
+}
+
 TEST_F(Versions, ASilentServersReleasedCopiesHoldNothingUp) {
   start(3);
   const HeapId first = open("one", kMiB);

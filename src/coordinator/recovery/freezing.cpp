@@ -178,7 +178,8 @@ void freeze_unproven_heaps(const CatalogCheck& check, bool matches) {
       freeze(pool, heap, gap);
     } else if (has_lost_records && !pool.frozen.contains(id) && !pool.disputed.contains(id)) {
       const Proof proof{id, heap.record.id,
-                        gap.missed.empty() && check.unaccounted(heap.record.servers).empty()};
+                        check.has_heard_last_published_roll() && gap.missed.empty() &&
+                            check.unaccounted(heap.record.servers).empty()};
       has_silent_owner(pool, heap.record) ? freeze_for_owner(pool, proof)
                                           : go_on(pool, heap, proof.is_unanimous);
     }

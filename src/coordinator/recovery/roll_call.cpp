@@ -25,6 +25,8 @@ constexpr Duration kThawInterval = std::chrono::milliseconds(200);
 constexpr Duration kLogInterval = std::chrono::seconds(5);
 /// The note that has `Pool::versions_after`.
 constexpr Roll::Note kVersionsAfter{52};
+/// The one that has `Catalog::highest_withdrawn_version`.
+constexpr Roll::Note kWithdrawnVersion{54};
 /// No name gets so many versions under one leader, so a later generation's are all higher.
 constexpr std::uint64_t kVersionsInAGeneration = 1'000'000'000;
 
@@ -296,6 +298,7 @@ void RollCall::end_check(Pool& pool) {
   pool.frozen.learn_from(check.newest());
   quotas_after_ = check.newest().note(Roll::Note::kQuotasAfter);
   pool.versions_after = check.newest().note(kVersionsAfter);
+  pool.catalog.note_withdrawn_version(check.newest().note(kWithdrawnVersion));
   if (doubt_ == Doubt::kNone) return;
   // A number of zero would be no note, and no roll with that number has a quota.
   const bool may_have_missed_rolls =
@@ -309,6 +312,9 @@ void RollCall::end_check(Pool& pool) {
         pool.recovery.has_lost_records ? "etcd had gone back, and no server has all that it lost"
                                        : "etcd had gone back, and has caught up with the servers");
   }
+  // No server gives back the record of a removal, and the digest does not miss it.
+  if (is_behind)
+    pool.versions_after = std::max(pool.versions_after, pool.catalog.highest_withdrawn_version());
   // A lost version may return, and its number alone says that it is the older.
   if ((may_have_missed_rolls || !matches) && may_see_a_server_return(check))
     pool.versions_after = stored_.generation() * kVersionsInAGeneration;
@@ -393,6 +399,8 @@ void RollCall::draw_up(Pool& pool) {
   }
   if (quotas_after_ != 0) stored_.notes[Roll::Note::kQuotasAfter] = quotas_after_;
   if (pool.versions_after != 0) stored_.notes[kVersionsAfter] = pool.versions_after;
+  if (const std::uint64_t withdrawn = pool.catalog.highest_withdrawn_version(); withdrawn != 0)
+    stored_.notes[kWithdrawnVersion] = withdrawn;
   pool.frozen.attach_to(stored_);
   attach_dark_domains(pool, stored_);
   attach_unpublished_takeovers(pool, stored_);

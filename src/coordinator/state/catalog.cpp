@@ -285,6 +285,13 @@ void Catalog::remove(Heap& heap) {
   record.servers = absent_holders(record);
   record.shards.clear();
   record.ancestors.clear();
+  if (const auto version = protocol::PublishedName::in(record.name)) {
+    const auto next = names_.upper_bound({record.tenant, record.name});
+    const bool has_successor =
+        next != names_.end() && next->first.first == record.tenant &&
+        next->first.second.starts_with(protocol::PublishedName::prefix_of(version->name));
+    if (!has_successor) note_withdrawn_version(version->version);
+  }
   removals_.push_back(heap.id());
   remember_removed(heap.record);
 }
@@ -359,6 +366,10 @@ std::uint64_t Catalog::last_removed_version(const std::string& tenant,
                                             const std::string& name) const {
   const auto found = last_removed_versions_.find({tenant, name});
   return found != last_removed_versions_.end() ? found->second : 0;
+}
+
+void Catalog::note_withdrawn_version(std::uint64_t version) {
+  highest_withdrawn_version_ = std::max(highest_withdrawn_version_, version);
 }
 
 void Catalog::remember_removed(const HeapRecord& record) {

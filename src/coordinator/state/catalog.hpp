@@ -164,6 +164,9 @@ class Catalog {
 
   /// The highest number of any version of that public name that has been removed, or zero.
   std::uint64_t last_removed_version(const std::string& tenant, const std::string& name) const;
+  /// The highest number, under any name, that was removed while it was the current one.
+  std::uint64_t highest_withdrawn_version() const { return highest_withdrawn_version_; }
+  void note_withdrawn_version(std::uint64_t version);
 
   /// Whether the owner has a link to this leader, or to a server that is heard.
   bool owner_is_in_sight(const Heap& heap) const;
@@ -247,6 +250,7 @@ class Catalog {
   std::deque<HeapId> removed_;
   std::deque<HeapId> removed_in_absence_;  // Of a holder, which the record then names.
   std::map<std::pair<std::string, std::string>, std::uint64_t> last_removed_versions_;
+  std::uint64_t highest_withdrawn_version_ = 0;
   std::vector<HeapId> removals_;
   std::map<std::string, std::uint64_t> quotas_;
   std::vector<ServerId> drains_;
