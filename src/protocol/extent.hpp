@@ -36,7 +36,6 @@ struct Extent {
   /// happened before this epoch.
   std::uint64_t undated_before = 0;
   /// Its spans before `since` hold no newer write. Nor did it, when its last fill ended.
-  /// If that left it whole, this follows the owner's writes until its first watermark.
   Version earlier_newest;
   /// `first_writer()` and `has_idle_start()`, which share a word because messages cannot grow.
   std::uint64_t beginnings = 0;
@@ -88,12 +87,13 @@ struct Extent {
   /// For writes of the owner's that have been applied. They may follow some that were refused.
   void note_writes(Version first, Version last) {
     const Version previous{first.owner_epoch, first.number - 1};
-    if (first.number == 1 || previous <= through) {
-      through = std::max(through, last);
-    } else if (since == 0 && first_word_in == 0 && previous <= earlier_newest) {
-      // They go on from a tail that its fill brought, which only a watermark adds to `through`.
-      earlier_newest = std::max(earlier_newest, last);
-    }
+    if (first.number == 1 || previous <= through) through = std::max(through, last);
+  }
+
+  /// The owner's stream to this copy starts, or starts again, with that write. Each earlier one is
+  /// saved, or has been taken here. An owner that is levelling sends no watermark to say so.
+  void note_start(Version first) {
+    if (first.number > 1) through = std::max(through, {first.owner_epoch, first.number - 1});
   }
 
   /// For a page of a fill, by a member that joined in that epoch.

@@ -4,7 +4,8 @@
 // it puts the key in its tail, and applies nothing. A member has *seen* a write that it holds or
 // has applied. Once all have, any next owner levels that key, and no copy needs the old value.
 //
-// The note is a section with no records.
+// The note is a section with no records. It is sent whenever the stream to a member starts, or
+// starts again, and the next section has the first write that is neither saved nor acknowledged.
 #pragma once
 
 #include <cstdint>

@@ -56,6 +56,13 @@ void ShardCopy::note_word_before_writes() {
     extent_.set_idle_start(extent_.since != 0);
 }
 
+// The run that follows logs the change.
+void ShardCopy::note_start(Epochs epochs, std::uint64_t number) {
+  const std::lock_guard hold(lock_);
+  if (check(epochs) == protocol::DataStatus::kOk && standing_ == Standing::kCurrent)
+    extent_.note_start({epochs.owner, number});
+}
+
 void ShardCopy::note_filled(std::uint64_t generation, protocol::Epoch since) {
   const std::lock_guard hold(lock_);
   if (generation != generation_) return;

@@ -201,6 +201,8 @@ class ShardCopy {
   bool trim_tail(Lane& lane);
   /// For protocol/seen_note.hpp.
   void note_seen(Epochs epochs, std::uint64_t number);
+  /// For the first write that follows such a note. It is in shard_check.cpp.
+  void note_start(Epochs epochs, std::uint64_t number);
   /// No refused write will come again, and no watermark will free what is kept.
   void note_owner_gone();
   /// What is kept until a connected owner's watermark frees it.

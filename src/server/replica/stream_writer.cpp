@@ -62,8 +62,15 @@ DataStatus StreamWriter::gather(const Owner& owner, const protocol::Write& write
   }
   if (stretches_.size() == kMaxStretches) end_slice(owner, write);
   owner.heap->shard(part.shard).prefetch_for_writing();
-  if (const auto seen = protocol::seen_through(part))
-    owner.heap->shard(part.shard).note_seen({owner.epoch, part.shard_epoch}, *seen);
+  if (const auto seen = protocol::seen_through(part)) {
+    ShardCopy& copy = owner.heap->shard(part.shard);
+    copy.note_seen({owner.epoch, part.shard_epoch}, *seen);
+    const auto* run = section + 1 < write.sections.size() ? &write.sections[section + 1] : nullptr;
+    if (run != nullptr && run->shard == part.shard && !run->records.empty() &&
+        run->first_number <= Object::kMaxNumber) {
+      copy.note_start({owner.epoch, run->shard_epoch}, run->first_number);
+    }
+  }
   stretches_.push_back({section, run_.size()});
   std::uint64_t number = part.first_number;
   for (std::string_view rest = part.records; !rest.empty(); ++number) {

@@ -1,7 +1,6 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -92,10 +91,12 @@ TEST(SubstitutesCheck, SoDoesAWatermarkForAWriteInTheSourcesTail) {
 }
 
 /// A whole copy whose fill brought an owner's first write. It took those next, with no watermark.
+/// The owner's stream starts with the second, so without that one the copy has missed the start.
 protocol::Extent filled_and_sent(std::initializer_list<std::uint64_t> numbers) {
   protocol::Extent own{.since = 0, .sure_in = 17, .earlier_newest = {2, 1}};
   own.note_page({1, 93}, 16, {1, protocol::Version{1, 93}, true});
   for (const std::uint64_t number : numbers) {
+    if (number == 2) own.note_start({2, number});
     own.note_sent(2, 17);
     own.note_writes({2, number}, {2, number});
   }
@@ -115,7 +116,12 @@ protocol::Extent substitute_after(std::uint64_t saved) {
 CopyCheck::Verdict judge_last_copy(const protocol::Extent& own, const protocol::Extent& substitute,
                                    CopyCheck::Trust trust = CopyCheck::Trust::kRecent) {
   CopyCheck check({.epoch = 30, .members = {{1}, {2, 21}}}, 1, {own, own.last_saved, {2, 11}}, 29);
-  check.hear(2, {substitute, substitute.last_saved, {2, 11}, true});
+  const protocol::CopyState state{substitute, substitute.last_saved, {2, 11}, true};
+  check.hear(2, state);
+  if (check.wanted_tail(2)) {
+    check.note_pulled(2);
+    check.hear(2, state);
+  }
   check.set_trust(trust);
   check.waive();
   return check.verdict();
@@ -137,20 +143,18 @@ void expect_kept_for_a_clone(const protocol::Extent& own, const protocol::Extent
             CopyCheck::Verdict::kSound);
 }
 
-// Expected to fail, as the seal is needless:
-// journal/bugs/accept-loss-empties-a-copy-with-no-watermark.md.
-TEST(LastCopysCheck, KnownBugMissesTheWritesAfterAFirstWatermarkThatLags) {
+TEST(LastCopysCheck, CountsTheWritesAfterAFirstWatermarkThatLags) {
   protocol::Extent own = filled_and_sent({2, 3});
   own.note_watermark({2, 2}, 17);
   own.note_writes({2, 4}, {2, 4});
   EXPECT_EQ(judge_last_copy(own, substitute_after(3)), CopyCheck::Verdict::kSound);
-  expect_kept_for_a_clone(own, substitute_after(4));
-  const CopyCheck::Verdict verdict = judge_last_copy(own, substitute_after(4));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, CopyCheck::Verdict::kSound), "verdict");
+  expect_kept_for_a_clone(own, substitute_after(5));
+  EXPECT_EQ(judge_last_copy(own, substitute_after(5)), CopyCheck::Verdict::kBehind);
+  EXPECT_EQ(judge_last_copy(own, substitute_after(4)), CopyCheck::Verdict::kSound);
 }
 
-// Expected to fail: the same file. The write is saved once the substitute has it too.
-TEST(LastCopysCheck, KnownBugMissesAWriteThatWasSavedAfterTheSubstituteCame) {
+// The write is saved once the substitute has it too.
+TEST(LastCopysCheck, CountsAWriteThatWasSavedAfterTheSubstituteCame) {
   protocol::Extent own = filled_and_sent({2});
   own.sure_in = 21;
   protocol::Extent substitute{.since = 21};
@@ -158,8 +162,7 @@ TEST(LastCopysCheck, KnownBugMissesAWriteThatWasSavedAfterTheSubstituteCame) {
   substitute.note_writes({2, 2}, {2, 2});
   substitute.note_watermark({2, 2}, 21);
   expect_kept_for_a_clone(own, substitute);
-  const CopyCheck::Verdict verdict = judge_last_copy(own, substitute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, CopyCheck::Verdict::kSound), "verdict");
+  EXPECT_EQ(judge_last_copy(own, substitute), CopyCheck::Verdict::kSound);
 }
 
 TEST(SealedCheck, OfTwoUnfinishedFillsThatProveEachOtherBehindOneIsKept) {
