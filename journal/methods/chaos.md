@@ -244,10 +244,11 @@ release, which stores each of its containers in one heap and has another exporte
 
 | Script | Release | Also |
 |---|---|---|
-| `with-disks` | 0.6 | The pool has disks, and clients of both builds. An old coordinator leads after a new one, and a server is killed midway. The pool must keep one identity, and an old clone must be whole. `.ci/run upgrade` runs only this one. |
-| `under-load` | 0.6 | The servers have no disks, and are drained. Clients of both builds run throughout. |
-| `in-steps` | 0.1 to 0.5 | The pool goes through 0.6, and through 0.4 if it is older. The old leader and servers must be refused. |
+| `with-disks` | 0.7 | The pool has disks, and clients of both builds. An old coordinator leads after a new one, and a server is killed midway. The pool must keep one identity, and an old clone must be whole. `.ci/run upgrade` runs only this one. |
+| `under-load` | 0.7 | The servers have no disks, and are drained. Clients of both builds run throughout. |
+| `published` | 0.7 | An old standby takes over from the leader that published a table, and readers go on. |
+| `in-steps` | 0.1 to 0.6 | The pool goes through each of 0.4, 0.6 and 0.7 that is later. The old leader, servers and programs must be refused. |
 
-The export is then imported, this library and that of 0.6 read every heap, and the histories are checked. The older one may refuse a
+The export is then imported, this library and that of 0.7 read every heap, and the histories are checked. The older one may refuse a
 heap whose format is later. It takes three minutes after the builds, or twelve on four cores. `ctest` does not run it, because it needs the git history and a
 network namespace.
