@@ -38,7 +38,7 @@ None is among CI's. The first seven fail without the fix that met them too, and 
 | 881103689 | `--disks --forgets --accepts-losses --absences` | A heap that was sealed in mid-run refuses an open, which the workload does not allow for. |
 | 881301529 | `--disks --flash --clones` | [A snapshot takes late writes](bugs/snapshot-takes-a-write-that-is-sent-again.md). |
 | 137 | `--publishes --disks` | [A copy misses its last watermark](bugs/published-copy-misses-its-last-watermark.md), and keeps a tombstone. The bug is old, and has since been fixed. |
-| 140007 | The program simulator | **Not traced.** An open waits 4.2 s for its last owner, where 4 are allowed. |
+| 140007 | The program simulator | An open waits 4.2 s for its last owner, where 4 are allowed: [silence is counted late](bugs/owners-silence-is-counted-a-second-late.md). |
 
 `tests/sim/audit.cpp` expects the first version to be `table@1`, so a seed in which a recovery makes the numbers jump would fail falsely. None did in 1,150.
 

@@ -16,3 +16,5 @@
 [the library tells](../fields-that-move.md#stored-bytes) that a struct has no assignment of its own, and so is stored as its bytes. The other sign, that `=` works in a constant expression, has false alarms.
 Of 24 structs with a field, Clang 19 then stored 2 in another form, the newest GCC 4 and GCC 12 5: those with a constructor, a `mutable` member or a large array.
 Their stored roots would no longer open, which is worse than a late error that loses nothing. It was undone.
+
+**Ruled out,** on paper. The guard's destructor could throw, but one that lies in a standard container would then end the process.
