@@ -15,7 +15,6 @@
 #include "job/arrivals.hpp"
 #include "job/thread_stalls.hpp"
 #include "job/traffic.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::bench {
 namespace {
@@ -100,12 +99,6 @@ class alignas(64) QueryThread {
     constexpr int kUsualStartsInTurn = 3;
     constexpr int kMostStartsInTurn = 8;
     constexpr Duration kWaitForEachMore = std::chrono::microseconds(12);
-    if (lab::knob('a') != 0 && lab::own.share < 4 && open_loop()) {
-      const Instant next = now - next_seen_ > std::chrono::microseconds(lab::knob('a')) ? stage_.arrivals.next() : next_seen_;
-      const_cast<Instant&>(next_seen_) = next;
-      return starts < kUsualStartsInTurn && now - next > std::chrono::microseconds(lab::knob('a'));
-    }
-    if (lab::knob('s') != 0) return starts < lab::knob('s');
     const int more = starts + 1 - kUsualStartsInTurn;
     return starts < kMostStartsInTurn &&
            (is_flat_out(now) || more <= 0 || now - next_seen_ > more * kWaitForEachMore);
@@ -237,7 +230,6 @@ class alignas(64) QueryThread {
     tally_.record(due - stage_.start, now - due);
     if (now - due > kLatencyBudget) late_.store(late() + 1, std::memory_order_relaxed);
     tally_.service.record(now - admitted);
-    lab::record(due, now);
   }
 
   Stage& stage_;
@@ -327,12 +319,10 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
     threads.push_back(std::make_unique<QueryThread>(stage, i));
   }
   Instant finished;
-  lab::begin(stage.start, std::min<Duration>(plan.length, seconds(60)));
   const std::shared_future<void> queries = std::async(std::launch::async, [&] {
     run_threads(count, crew.cpus, [&](unsigned i) {
       std::optional<ThreadStalls> stalls;
       if (plan.stalls) stalls.emplace(kStallGap * (i + 1), kStallGap * count, kStallLength);
-      lab::own.thread = static_cast<int>(i % 8);
       threads[i]->run();
     });
     finished = Clock::now();
@@ -346,13 +336,11 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
   });
 
   queries.wait_until(stage.start);
-  lab::clear_counts();
   const StoreCounters before = store.counters();
   const std::uint64_t packets_before = wire_packets();
   const double cpu_s_before = process_cpu_s();
   const bool lost = watch(stage, threads, queries);
   queries.get();
-  if (plan.lead_in != Duration{}) lab::report(plan.accesses_per_s);
 
   RunResult result{.offered_per_s = plan.accesses_per_s,
                    .accesses = total(threads, &QueryThread::served) * kKeysPerQuery,

@@ -7,7 +7,6 @@
 #include "base/check.hpp"
 #include "base/pause_point.hpp"
 #include "protocol/disk_id.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::client {
 namespace {
@@ -47,31 +46,10 @@ bool DirectLink::send_due(Instant now, Duration gather_time) {
   const auto is_full = [this] {
     return queued_.size() >= std::min(kFullRequestReads, most_in_a_request(mean_item_bytes_));
   };
-  if (queued_.empty() || in_flight_ == window_) return false;
-  bool is_due = now >= last_sent_ + gather_time_at(busy_percent_, gather_time);
-  if (const int half = lab::knob('p') * 1000; half > 0) {
-    const std::int64_t since = (lab::own.collected_at + (half * (1 - static_cast<int>(lab_class))) - 1500) % (2 * half);
-    is_due = since < half - 1500 || (now - queued_.front()->started).count() > half + 6000;
-    is_due &= (now - last_sent_).count() > 8000;
-  } else if (const int grid = lab::knob('g') * 1000; grid > 0) {
-    is_due = (lab::knob('q') != 0 ? lab::own.collected_at : lab::ns(now)) / grid > lab::ns(last_sent_) / grid && (now - last_sent_).count() > grid / 3;
-  } else if (const int wait = lab::knob('w') * 1000; wait > 0) {
-    is_due = (now - last_sent_).count() > wait;
+  if (queued_.empty() || in_flight_ == window_ ||
+      (now < last_sent_ + gather_time_at(busy_percent_, gather_time) && !is_full())) {
+    return false;
   }
-  if (lab::knob('c') != 0 && std::ssize(queued_) >= lab::knob('c')) is_due = true;
-  if (lab::ns(now) - lab::own.stopped_at < lab::knob('j') * 1000 && queued_.size() >= 6) is_due = true;
-  if (lab::ns(now) - lab::own.stopped_at < lab::knob('m') * 1000 && queued_.size() < 12) is_due = false;
-  if (lab::ns(now) - lab::own.stopped_at < lab::knob('o') * 1000 && (now - last_sent_).count() < 45000) is_due = false;
-  if (lab::knob('z') > 0 && gather_time > std::chrono::microseconds(1)) {
-    // The reads' count times their wait, against the usual request's.
-    const double usual = static_cast<double>(gather_time_at(busy_percent_, gather_time).count());
-    const double waited = static_cast<double>((now - last_sent_).count());
-    const bool is_worth = waited * static_cast<double>(queued_.size()) * 100 >= usual * mean_reads_ * lab::knob('z');
-    is_due = is_worth || waited >= usual * (lab::knob('b') != 0 ? 1.5 : 1);
-  }
-  if (lab::knob('z') < 0 && static_cast<float>(queued_.size()) * 100 >= std::max(mean_reads_, 4.0F) * static_cast<float>(-lab::knob('z'))) is_due = true;
-  if (lab::knob('x') >= 3 && reply_due_at_ != Instant::max() && now + std::chrono::microseconds(lab::knob('x')) > reply_due_at_ && now < reply_due_at_ + std::chrono::microseconds(8)) is_due = false;
-  if (!is_due && !is_full()) return false;
   do {
     send(now);
   } while (in_flight_ < window_ && is_full());
@@ -97,21 +75,14 @@ void DirectLink::send(Instant now) {
   free->reads.assign(queued_.begin(), end);
   queued_.erase(queued_.begin(), end);
   free->id = (builder.digest(next_serial_++) * kSlots) + (free - requests_.begin());
-  lab::count(lab::kGather, std::min<std::int64_t>((now - last_sent_).count(), 100'000));
   free->sent = last_sent_ = now;
   ++in_flight_;
-  lab::count(lab::kRequests);
-  lab::own.sent_at = lab::ns(now);
-  lab::count(lab::kExtra, static_cast<std::int64_t>(builder.count()));
   mean_reads_ += (static_cast<float>(builder.count()) - mean_reads_) / 32;
   const std::string_view request = builder.finish(free->id);
   add_unshared<std::uint64_t>(requests_sent_, 1);
   add_unshared<std::uint64_t>(bytes_sent_, request.size());
   pause_point("direct.sending");
-  const int stage = lab::logs[lab::own.thread].stage;
-  lab::mark(8);
-  socket_->send(request);
-  lab::mark(stage);  // If it is lost, it will be late.
+  socket_->send(request);  // If it is lost, it will be late.
 }
 
 // A server's disk takes the core from its worker hundreds of times a second, for about 100 us. A
@@ -190,8 +161,6 @@ bool DirectLink::on_reply(std::string_view reply, Instant now, DirectSink& sink)
   if (!is_late) sink.expect(reads);
 
   const Duration trip = std::clamp<Duration>(now - request.sent, 1us, 2 * round_trip_);
-  lab::count(lab::kTrip, trip.count());
-  lab::count(lab::kBusy, busy_percent_);
   round_trip_ += (trip - round_trip_) / 8;
   fastest_trip_ = fastest_trip_ == Duration::zero()
                       ? trip

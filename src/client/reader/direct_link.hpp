@@ -58,7 +58,6 @@ class alignas(kCacheLineBytes) DirectLink {
   /// Drops its reads, with no call of the sink.
   void forget_reads();
 
-  unsigned lab_class = 0;
   /// Only while it is open.
   int descriptor() const { return socket_->fd(); }
   void close() { socket_.reset(); }

@@ -36,7 +36,6 @@ void DirectReader::enqueue_slowly(Read& read, Copy* copy) {
   }
   if (std::ranges::find(active_, link) == active_.end()) active_.push_back(link);
   last_ = found;
-  link->lab_class = copy->server.id == own_server_ ? lab::own.own_class : 1;
   link->enqueue(read);
 }
 
@@ -90,8 +89,7 @@ bool DirectReader::exchange(Instant now, bool is_idle) {
       answered = true;
       now = Clock::now();
     }
-    if (lab::knob('X') != 0) send_due(*link, now, answered ? kLongGap : gather);
-    else if (lab::knob('x') == 0 || (!answered && (lab::knob('x') != 2 || is_idle))) send_due(*link, now, gather);
+    send_due(*link, now, gather);
     has_dozers |= link != last_.link && !link->has_work();
   }
   if (has_dozers) {

@@ -9,7 +9,6 @@
 
 #include "client/reader/direct_link.hpp"
 #include "client/reader/reader.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::client {
 
@@ -31,9 +30,7 @@ class DirectReader {
   /// It goes by the routes as they are now. The read may go to the shared links at once.
   void enqueue(Read& read) {
     const Pair& pair = reader_.pair_of(read.hash);
-    const bool second = lab::own.second_server != 0 && pair.other_choice == lab::own.second_server && lab::knob('p') > 0 &&
-                        (pair.copies[0]->server.id != own_server_ || (lab::own.collected_at - 4000) / (lab::knob('p') * 1000) % 2 == 1);
-    Copy* const copy = pair.in_order(pair.other_choice == own_server_ || second).front();
+    Copy* const copy = pair.in_order(pair.other_choice == own_server_).front();
     if (copy == last_.copy && last_.link != nullptr && last_.link->takes_reads(read.started))
         [[likely]] {
       return last_.link->enqueue(read);
@@ -46,7 +43,6 @@ class DirectReader {
   bool exchange(Instant now, bool is_idle);
   /// For another point of the turn. It looks only where it will probably find something.
   bool take_due_replies(Instant now);
-  bool is_reply_due(Instant now) const { return last_.link != nullptr && last_.link->is_reply_due(now); }
   /// Turns lengthen as their thread runs short of time, and only then are packets worth a long
   /// wait.
   Duration gather_time() const;

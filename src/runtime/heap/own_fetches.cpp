@@ -9,7 +9,6 @@
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/tasks/scheduler.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -18,8 +17,6 @@ constexpr std::size_t kMostLoans = 16;
 // These lie outside the budget. What does not fit becomes an entry.
 constexpr std::size_t kMostLinesAtHand = 16 * kKiB / kCacheLineBytes;
 constexpr std::size_t kPassesPerReport = 512;
-// A send and a turn of visits have pushed the free ones out of the cache.
-constexpr std::size_t kFetchesLoadedAhead = 2;
 
 }  // namespace
 
@@ -48,8 +45,6 @@ void OwnFetches::begin_starts() {
   if (std::exchange(aimed_by_, cause) == cause) return;
   const auto [server, turn] = deal.servers()->of_keeper(view.own_share, view.shares);
   direct_.aim_at(server, turn);
-  lab::own.own_class = view.own_share >= deal.servers()->width_;
-  lab::own.second_server = view.own_share == 0 && deal.servers()->servers_.size() > 7 ? deal.servers()->servers_[7] : 0;
 }
 
 void OwnFetches::end_starts() {
@@ -92,11 +87,6 @@ bool OwnFetches::try_find_free() {
   if (free_.empty() && !try_find_free()) [[unlikely]]
     return {};
   Fetch& fetch = *free_.back();
-  if (lab::knob('P') != 0 && free_.size() > kFetchesLoadedAhead) {
-    const Fetch& later = *free_[free_.size() - 1 - kFetchesLoadedAhead];
-    prefetch_for_write(&later);
-    prefetch_for_write(&later.end);
-  }
   Fetcher::prepare(fetch, space_, {key, hash},
                    {Hold::kOwn, client::kCommonLane, thread_number_, Access::kNormal}, now);
   fetch.may_pass = may_pass;
@@ -168,7 +158,6 @@ bool OwnFetches::try_keep_at_hand(Fetch& fetch, std::string_view value) {
 }
 
 bool OwnFetches::try_share(client::Read& read) {
-  lab::count(lab::kShared);
   Fetch& fetch = as_fetch(read);
   ended_.push_back(fetch.place);
   if (!fetch.try_change_own_to(Hold::kShared)) return false;

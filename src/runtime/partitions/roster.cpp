@@ -6,7 +6,6 @@
 
 #include "base/bits.hpp"
 #include "base/units.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -43,7 +42,7 @@ void Roster::look(std::uint32_t thread_number, Instant now) {
   const std::uint64_t taken = taken_.load(std::memory_order_relaxed);
   for_each_bit(taken, [this](std::size_t seat) { prefetch_for_read(&seats_[seat]); });
   const Instant last_look = std::exchange(attendance.looked_at, now);
-  attendance.look_at = now + (lab::knob('r') != 0 ? std::chrono::microseconds(lab::knob('r')) : kRosterLookPeriod);
+  attendance.look_at = now + kRosterLookPeriod;
   const Duration gap = now - last_look;
   attendance.steadiness = std::clamp(attendance.steadiness + (gap < kLapseTime ? gap : -gap),
                                      Duration::zero(), kMostSteadiness);
@@ -79,7 +78,7 @@ Roster::Roll Roster::call_roll(Instant now, Instant seen_until) const {
     roll.digest = (roll.digest * kMixer) + seat.thread_number.load(std::memory_order_relaxed);
     roll.digest = (roll.digest * kMixer) + seat.weight.load(std::memory_order_relaxed);
     roll.total_delay += seat.delay.load(std::memory_order_relaxed);
-    if (seen_until - pulse < (lab::knob('e') != 0 ? std::chrono::microseconds(lab::knob('e')) : kLateTime) && !seat.has_stepped_out.load(std::memory_order_relaxed))
+    if (seen_until - pulse < kLateTime && !seat.has_stepped_out.load(std::memory_order_relaxed))
       roll.prompt |= only_bit(index);
     has_steady |= now - pulse < kLapseTime && seat.is_steady.load(std::memory_order_relaxed);
   });

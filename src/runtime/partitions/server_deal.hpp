@@ -47,7 +47,6 @@ class ServerDeal {
   /// `seats` has the number of keepers for each rank.
   bool can_shed_work(std::span<const std::size_t> seats, std::size_t keepers) const;
 
- public:
   /// By rank. Those with preferred copies come first.
   std::vector<protocol::ServerId> servers_;
   /// By rank, how many shards each may be asked for.

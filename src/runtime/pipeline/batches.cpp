@@ -11,7 +11,6 @@
 #include "runtime/heap/upkeep.hpp"
 #include "runtime/interface/dropped_writes.hpp"
 #include "runtime/tasks/scheduler.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::runtime {
 
@@ -48,7 +47,6 @@ bool Batches::follows_dropped_write(const detail::VisitBatch& batch) const {
                                    : space_.hash(request.key);
     request.line = KeyLines::line_of(space_, hash);
     lines_->expect(request.line);
-    if (lab::knob('l')) heap_.engine().store().index.prefetch(hash);
   }
   for (detail::VisitRequest& request : requests) lines_->enter(request, request.line, *this);
 }
@@ -60,7 +58,6 @@ void Batches::start(detail::VisitBatch& batch) {
       check_sizes(request.key, 0);
   }
   batch.follows_dropped_write = DroppedWrites::may_precede_any() && follows_dropped_write(batch);
-  lab::count(lab::kQueries);
   batch.unfinished = batch.requests.size();
   batch.has_timed_out = batch.has_expired = false;
   if (batch.requests.empty()) return settled_.batches.push_back(&batch);
@@ -86,7 +83,6 @@ void Batches::start_in_turn(detail::PlaceInLine& place) {
 void Batches::settle() {
   // Once it is closed, the ordinary calls say why.
   space_.is_open() ? dispatcher_.settle(turn_began_, false) : give_up_all();
-  lab::mark(0);
   stragglers_.take_on_given_up();
   if (!is_in_loop_) stragglers_.poll();  // A loop runs them, since one of its own may end this.
 }
@@ -129,11 +125,9 @@ detail::VisitBatch* Batches::take_finished() {
 
 Turn Batches::attend() {
   const Instant now = Clock::now();
-  lab::follow(now);
   Roster& roster = heap_.engine().roster();
   const Roster::View& view = roster.attend(thread_number_, now);
   dispatcher_.follow(view, now);
-  lab::own.share = static_cast<unsigned>(view.own_share);
   return {now, thread_number_, view.kept | view.stood_in_for, was_idle_};
 }
 
@@ -155,65 +149,33 @@ bool Batches::take_turn() {
   const absl::Cleanup end_turn = [this] { is_in_turn_ = false; };
   const Uncancellable uncancellable;
 
-  lab::mark(1);
   errands_.expect_more();  // Those that have come since the last turn load while this sends.
   Turn turn = attend();
-  const std::int64_t took = std::min<std::int64_t>((turn.now - turn_began_).count(), 60'000);
-  lab::count(lab::kTurnSquares, took * took / 1'000'000);
-  lab::count(lab::kWeight, Roster::last_view().weights[Roster::last_view().own_share % kMostPartitions]);
   turn_began_ = turn.now;
   dispatch();
-  lab::mark(2);
-  bool kept_up = false;
-  const auto keep_up = [&] {
-    lab::mark(6);
-    const std::int64_t since_send = lab::ns(turn.now) - lab::own.sent_at;
-    const Roster::View& view = Roster::last_view();
-    const bool is_in_shadow = lab::knob('u') == 0 || since_send < lab::knob('u') * 1000 || since_send > 60'000;
-    const bool is_quick = lab::knob('U') == 0 || view.weights[view.own_share % kMostPartitions] >= lab::knob('U');
-    kept_up = ((is_in_shadow && is_quick) || heap_.engine().pressure() >= kRateComesFirst) && do_upkeep(heap_, turn);
-    lab::mark(7);
-    if (kept_up) lab::count(lab::kUpkeepNs, (Clock::now() - turn.now).count());
-  };
-  if (lab::knob('F') != 0) {
-    keep_up();
-    if (kept_up) turn = attend();
-  }
   // A reply's visits are older than any that are still to be collected.
-  if (lab::knob('A') != 0) errands_.collect_ahead();
-  bool worked = lab::knob('t') != 2 && errands_.take_due_replies();
-  const bool had_reply = worked;
+  bool worked = errands_.take_due_replies();
   if (worked) {
     errands_.serve(turn);
     errands_.expect_more();
   }
-  if (had_reply && lab::knob('R') != 0 && lab::ns(Clock::now()) - lab::own.sent_at < lab::knob('R') * 1000) return was_idle_ = false, true;
-  lab::count(lab::kTurns);
-  if (lab::knob('p') > 0 || lab::knob('q') != 0) lab::own.collected_at = lab::ns(Clock::now());
-  lab::mark(3);
   errands_.collect();
-  worked |= errands_.serve(turn, true);
+  worked |= errands_.serve(turn);
   if (worked) {
     was_idle_ = false;
     turn = attend();
   }
 
-  lab::stall();
-  lab::mark(4);
-  if (lab::knob('E') == 1 || lab::knob('E') == 2) dispatcher_.expect_outcomes();
-  const bool replied = !(had_reply && lab::knob('t') == 3) && (lab::knob('i') == 0 || turn.now - turn_began_ < std::chrono::microseconds(lab::knob('i'))) && errands_.exchange(turn);
-  lab::mark(5);
-  if (replied && lab::knob('t') == 1) errands_.expect_more();
+  const bool replied = errands_.exchange(turn);
   if (errands_.serve(turn) || replied) {
     worked = true;
     was_idle_ = false;
     turn = attend();
   }
 
-  if (lab::knob('F') == 0) keep_up();
-  if (lab::knob('E') == 3) dispatcher_.expect_outcomes();
+  const bool kept_up = do_upkeep(heap_, turn);
   errands_.expect_more();
-  if (lab::knob('E') < 2 || (lab::knob('E') == 2 && (replied || kept_up))) dispatcher_.expect_outcomes();
+  dispatcher_.expect_outcomes();
   was_idle_ = !worked;
   return worked || kept_up;
 }

@@ -10,9 +10,7 @@
 #include "base/bits.hpp"
 #include "base/branch_free.hpp"
 #include "base/check.hpp"
-#include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -69,7 +67,7 @@ std::size_t Dispatcher::Route::find_room() {
 }
 
 void Dispatcher::Route::try_take_back(VisitNumber number) {
-  if (ring.receipt(number).try_claim(number, VisitStage::kTakenBack)) ++without_outcome, lab::count(lab::kTakenBack);
+  if (ring.receipt(number).try_claim(number, VisitStage::kTakenBack)) ++without_outcome;
 }
 
 Dispatcher::Route& Dispatcher::route_to(MemberIndex to) {
@@ -79,13 +77,13 @@ Dispatcher::Route& Dispatcher::route_to(MemberIndex to) {
 
 void Dispatcher::follow(const Roster::View& view, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
+  shares_.follow(deal_, std::span(view.weights).first(view.shares));
   for_each_bit(deaf_, [this](std::size_t member) {
     const Route& route = *routes_[member];
     if (route.ring.last_taken.load(std::memory_order_relaxed) == route.last_sent)
       deaf_ &= ~only_bit(member);
   });
   keepers_ = only_bit(route_to(own_).to);
-  std::uint64_t away = 0;
   for (std::size_t share = 0; share < view.shares; ++share) {
     const MemberIndex keeper =
         share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
@@ -93,56 +91,15 @@ void Dispatcher::follow(const Roster::View& view, Instant now) {
         (deaf_ & only_bit(keeper)) == 0 && (routes_[keeper] || circle_.try_open_ring(own_, keeper));
     route_of_[share] = &route_to(is_in_reach ? keeper : own_);
     keepers_ |= only_bit(route_of_[share]->to);
-    if (share != view.own_share && route_of_[share]->to == own_) away |= only_bit(share);
   }
-  shares_.follow(deal_, std::span(view.weights).first(view.shares), lab::knob('D') != 0 ? away : 0);
   view_revision_ = view.revision;
   follow_at_ = now + kRoutingPeriod;
 }
 
 // The visits stay in their own order, since a loop for each keeper would end unpredictably.
 [[gnu::flatten]] void Dispatcher::queue(std::span<VisitRequest> requests) {
-  const Index& index = space_.heap().engine().store().index;
-  const int looks = lab::knob('l'), hot_places = lab::knob('h'), phase = shares_.has_both() ? lab::knob('p') : 0;
-  const std::size_t side = phase > 0 ? static_cast<std::size_t>(lab::own.now / (phase * 1000) % 2) : 0;
-  Route* const own = routes_[own_].get();
-  const std::size_t margin = shares_.has_both() ? static_cast<std::size_t>(lab::knob('n')) : 0;
-  const bool dodges = lab::knob('d') != 0 && shares_.has_both() && std::popcount(keepers_) != 7;
   for (VisitRequest& request : requests) {
-    const std::uint64_t hash = KeyLines::hash_of(space_, request);
-    Route* const usual = route_of_[lab::knob('k') != 0 && shares_.has_both() ? 4 + ((hash >> 40) % 3) : shares_.of_key(hash)];
-    Route* chosen = usual;
-    if (phase != 0) {
-      const auto both = shares_.both_of(hash);
-      chosen = route_of_[both[side]];
-      if (chosen == own && both[side] != Roster::last_view().own_share) [[unlikely]] chosen = route_of_[both[1 - side]];
-    }
-    if (margin != 0) {
-      const auto both = shares_.both_of(hash);
-      Route* const first = route_of_[both[0]];
-      Route* const other = choose(first == usual, route_of_[both[1]], first);
-      const auto load = [&](const Route* route) { return lab::knob('v') != 0 ? route->open + route->next_slot - route->last_sent : route->next_slot - route->known_taken; };
-      chosen = choose(load(usual) >= load(other) + margin, other, usual);
-      lab::count(lab::kPutOff, chosen != usual);
-    }
-    if (dodges) [[unlikely]] {
-      const std::size_t share = shares_.of_key(hash);
-      const auto both = shares_.both_of(hash);
-      if (chosen == own && share != Roster::last_view().own_share) chosen = route_of_[both[both[0] == share ? 1 : 0]];
-    }
-    if (looks != 0) {
-      const std::uint64_t content = Index::likeliest_in(index.home_of(hash), hash).load(std::memory_order_relaxed);
-      chosen = choose(Index::is_entry_for(content, hash) & (looks == 1 | !request.writes), own, chosen);
-    }
-    if (hot_places != 0) {
-      std::uint32_t& place = hot_[(hash >> 8) & static_cast<std::uint64_t>(hot_places - 1)];
-      const std::uint32_t tag = static_cast<std::uint32_t>(hash >> 32) & ~255U, old = place, votes = old & 255;
-      const bool is_same = (old ^ tag) < 256;
-      place = choose(is_same, tag | std::min(votes + 6, 63U), choose(votes == 0, tag | 2, old - 1));
-      chosen = choose(is_same & (votes > 8), usual, chosen);
-    }
-    Route& route = *chosen;
-    lab::count(lab::kCarried, chosen != own);
+    Route& route = *route_of_[shares_.of_key(KeyLines::hash_of(space_, request))];
     route.ring.visits.expect_to_write(route.next_slot++);
     prefetch_for_write(&route.place_of(route.next_slot));
     request.sent_to = route.to;
@@ -158,10 +115,6 @@ void Dispatcher::follow(const Roster::View& view, Instant now) {
   kept_.erase(kept_.begin(), kept_.begin() + static_cast<std::ptrdiff_t>(sent));
   for (std::size_t next = 0; next != queued_.size(); ++next) {  // NOLINT(modernize-loop-convert)
     VisitRequest& request = *queued_[next];
-    if (lab::knob('l') | lab::knob('p') | lab::knob('K') | lab::knob('n')) {
-      const auto& earlier = or_else<detail::PlaceInLine>(request.earlier, request);
-      request.sent_to = static_cast<std::uint8_t>(choose<unsigned>((earlier.stage == LineStage::kSent) & (earlier.starter == &settled_.starter), earlier.sent_to, request.sent_to));
-    }
     if (!try_send(*routes_[request.sent_to], request) && !try_send(own, request)) [[unlikely]]
       kept_.push_back(&request);
   }
@@ -348,7 +301,7 @@ void Dispatcher::end(Route& route, Route::Sent& sent, bool tries_again) {
     request.batch->note_error(*std::unique_ptr<std::exception_ptr>(error));
     settled_.finish(request, VisitOutcome::kFailed);
   } else if (stage == VisitStage::kTakenBack && tries_again && request.earlier == nullptr) {
-    lab::knob('d') == 1 && route.to != own_ && (keepers_ & only_bit(route.to)) == 0 && space_.is_open() ? settled_.starter.start_in_turn(request) : kept_.push_back(&request);
+    kept_.push_back(&request);
   } else {
     settled_.give_up(request);
   }

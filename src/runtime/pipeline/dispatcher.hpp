@@ -114,7 +114,6 @@ class Dispatcher {
   const MemberIndex own_;
   Settled& settled_;
   Shares shares_;
-  std::array<std::uint32_t, 8192> hot_{};
   /// By share.
   std::array<Route*, kMostPartitions> route_of_{};
   std::uint32_t view_revision_ = 0;

@@ -16,7 +16,6 @@
 #include "runtime/memory/abandoned_pins.hpp"
 #include "runtime/memory/pin_table.hpp"
 #include "runtime/pipeline/visitor_call.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::runtime {
 namespace {
@@ -60,16 +59,10 @@ void Errands::open_inlets(std::uint64_t senders) {
 void Errands::collect() {
   if (const std::uint64_t senders = circle_.senders_to(own_); senders != senders_) [[unlikely]]
     open_inlets(senders);
-  ready_.insert(ready_.end(), deferred_.begin(), deferred_.end());
-  deferred_.clear();
   const std::size_t known = ready_.size();
   for_each_bit(senders_,
                [this](std::size_t from) { collect_from(static_cast<MemberIndex>(from)); });
   // In a loop of their own, more of their page walks overlap.
-  if (lab::knob('Q') != 0) {
-    for (const Errand& errand : std::span(ready_).subspan(known)) __builtin_prefetch(&index_.home_of(errand.hash), 0, 2);
-    return;
-  }
   for (const Errand& errand : std::span(ready_).subspan(known)) index_.prefetch(errand.hash);
 }
 
@@ -144,7 +137,7 @@ std::size_t Errands::sort_out() {
   return static_cast<std::size_t>(hit - hits_.data());
 }
 
-bool Errands::serve(const Turn& turn, bool may_defer) {
+bool Errands::serve(const Turn& turn) {
   if (ready_.empty() && !parked_.has_readings()) return false;
   const auto abandon_running = [this] {
     ParkedVisits::Reading* const reading = parked_.reading();
@@ -177,16 +170,6 @@ bool Errands::serve(const Turn& turn, bool may_defer) {
   }
   parked_.start_fetches(turn);
   worked |= !misses.empty();
-  if (may_defer && lab::knob('y') != 0 && !parked_.has_readings() && hits != 0) {
-    const bool has_sent = lab::own.sent_at >= lab::ns(turn.now);
-    const bool defers = lab::knob('y') == 1 ? !has_sent && !turn.is_idle && lab::ns(turn.now) - hits_ran_at_ < 25'000 : hits >= static_cast<std::size_t>(lab::knob('y')) && deferred_at_ < hits_ran_at_;
-    if (defers) {
-      deferred_at_ = lab::ns(turn.now);
-      for (const Found& found : std::span(hits_).first(hits)) deferred_.push_back(*found.errand);
-      hits = 0;
-    }
-  }
-  if (may_defer && hits != 0) hits_ran_at_ = lab::ns(turn.now);
   std::span<const Found> left(hits_.data(), hits);
   do {
     const std::span some = left.first(std::min(left.size(), kObjectsLoadedTogether));
@@ -195,7 +178,6 @@ bool Errands::serve(const Turn& turn, bool may_defer) {
     worked |= run_all(some, turn);
     left = left.subspan(some.size());
   } while (!left.empty());
-  lab::count(lab::kVisits, static_cast<std::int64_t>(accesses_));
   space_.count_access(*pins_, std::exchange(accesses_, 0));
   space_.heap().check_own_process();  // A visitor may have forked.
   send_outcomes();
@@ -213,24 +195,16 @@ bool Errands::serve(const Turn& turn, bool may_defer) {
     prefetch_for_write(written[writes]);
     writes += static_cast<std::size_t>(found.errand->writes);
   }
-  if (lab::knob('f') != 0) {
-    for (const Found& found : hits) {
-      const Whereabouts where = index.whereabouts_of(found.content);
-      const char* const start = reinterpret_cast<const char*>(where.entry);
-      for (std::size_t i = 1; i < 8; ++i) __builtin_prefetch(start + (i * (where.bytes / 8)), 0, 2);
-      __builtin_prefetch(start + where.bytes - 1, 0, 2);
-    }
-  }
   for (const Entry* entry : std::span(written).first(writes)) dirty_.prefetch(*entry);
   for (const Found& found : hits) hint(*found.errand);
-  if (lab::knob('f') != 2) for (const Found& found : hits.first(std::min(kObjectsLoadedAhead, hits.size())))
+  for (const Found& found : hits.first(std::min(kObjectsLoadedAhead, hits.size())))
     index.whereabouts_of(found.content).prefetch(true);
 }
 
 [[gnu::flatten]] bool Errands::run_all(std::span<const Found> hits, const Turn& turn) {
   bool worked = false;
   const Found* const end = hits.data() + hits.size();
-  const Found* unloaded = lab::knob('f') == 2 ? end : hits.data() + std::min(kObjectsLoadedAhead, hits.size());
+  const Found* unloaded = hits.data() + std::min(kObjectsLoadedAhead, hits.size());
   for (const Found& found : hits) {
     if (unloaded != end) index_.whereabouts_of(unloaded++->content).prefetch(true);
     // This branch cannot be predicted, and costs least ahead of the locked instructions.
@@ -294,7 +268,6 @@ template <bool kWrites>
 }
 
 [[gnu::noinline]] bool Errands::put_off(const Errand& errand) {
-  lab::count(lab::kPutOff);
   errand.let_go();
   put_off_.push_back(errand);
   return false;

@@ -37,21 +37,11 @@ class Errands {
 
   /// Takes in what has been sent, and starts to load its buckets.
   void collect();
-  void collect_ahead() {
-    if (!parked_.is_reply_due()) return;
-    ready_.swap(aside_);
-    collect();
-    ready_.swap(deferred_);
-    ready_.swap(aside_);
-  }
-  std::vector<Errand> aside_;
   /// Sends reads, and takes up the visits whose fetches have ended. True if a reply came.
   bool exchange(const Turn& turn) { return parked_.exchange(turn, ready_); }
   bool take_due_replies() { return parked_.take_due_replies(ready_); }
   /// Runs all that it can, and starts the fetches of the rest. True if it did either.
-  bool serve(const Turn& turn, bool may_defer = false);
-  std::vector<Errand> deferred_;
-  std::int64_t hits_ran_at_ = 0, deferred_at_ = -1;
+  bool serve(const Turn& turn);
   /// Starts to load what the next `collect` will read.
   void expect_more() const;
 

@@ -8,7 +8,6 @@
 
 #include "runtime/heap/core_heap.hpp"
 #include "runtime/heap/core_space.hpp"
-#include "base/lab.hpp"
 
 namespace farheap::runtime {
 namespace {

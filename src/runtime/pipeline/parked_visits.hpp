@@ -39,7 +39,6 @@ class ParkedVisits {
   /// The same for replies that are due, with no sending.
   bool take_due_replies(std::vector<Errand>& ready);
 
-  bool is_reply_due() const { return own_.reader().is_reply_due(Clock::now()); }
   bool has_readings() const { return !own_.at_hand().empty(); }
   void for_each_reading(auto each) const {
     for (const OwnFetches::AtHand& answer : own_.at_hand()) each(by_place_[answer.place]);
