@@ -286,5 +286,69 @@ TEST_F(RingTest, EachVisitIsMadeOnceAndInOrderWhateverItsKeepersDo) {
   EXPECT_EQ(std::max(keepers[0].most_untold, keepers[1].most_untold), kVisitPlaces);
 }
 
+// Four keepers have a server each. The first two servers share their shards with the last two.
+TEST_F(RingTest, ALateKeepersVisitsGoToThoseWhoseServersHaveThemAndKeepTheirOrder) {
+  static constexpr detail::VisitorCalls kCalls{};
+  constexpr std::uint32_t kKeepers = 4;
+  const testing::Tabs map = fill(0);
+  std::minstd_rand random(1);
+  Totals totals;
+  client::ReadRoutes routes;
+  Roster::View view{.shares = kKeepers, .own_share = 0};
+  std::deque<Circle::Membership> members;
+  std::vector<ScriptedKeeper> keepers;
+  std::vector<const VisitRing*> rings;
+  for (std::uint32_t keeper = 0; keeper < kKeepers; ++keeper) {
+    const Circle::Membership& member = members.emplace_back(map.space(), kCalls, nullptr, keeper);
+    VisitRing& ring = member.circle().open_ring(members.front().index(), member.index());
+    keepers.emplace_back(ring, totals, random);
+    rings.push_back(&ring);
+    routes.servers.push_back({keeper + 1});
+    routes.shards.push_back({2, {keeper % 2, 2 + (keeper / 2)}});
+    view.weights.at(keeper) = Shares::kFullWeight;
+    view.prompt_keepers.at(keeper) = keeper;
+  }
+  ShardDeal deal(kKeepers);
+  deal.follow(routes);
+  Sender sender(core_of(map.space()), deal, members.front(), totals);
+  Instant now = Instant() + std::chrono::hours(1);
+  const auto step = [&] {
+    sender.step(view, now += std::chrono::microseconds(20));
+    for (ScriptedKeeper& keeper : keepers) keeper.step();
+  };
+  const auto visit_each_key = [&] {
+    ++view.revision;
+    for (std::uint64_t key = 0; key < 100; ++key) sender.start(key);
+    while (sender.in_progress() != 0) step();
+  };
+
+  visit_each_key();
+  const VisitNumber own_visits = rings[0]->last_taken;
+  const VisitNumber late_visits = rings[1]->last_taken;
+  ASSERT_GT(late_visits, 0);
+  view.prompt_keepers[1] = Roster::kNobody;
+  visit_each_key();
+  EXPECT_EQ(rings[0]->last_taken, 2 * own_visits);
+  EXPECT_EQ(rings[1]->last_taken, late_visits);
+
+  for (int moods = 0; moods < 100 && !HasFailure(); ++moods) {
+    for (std::uint32_t keeper = 0; keeper < kKeepers; ++keeper) {
+      keepers[keeper].change_mood();
+      view.prompt_keepers.at(keeper) = random() % 4 == 0 ? Roster::kNobody : keeper;
+    }
+    ++view.revision;
+    for (int steps = 0; steps < 10; ++steps) {
+      for (auto visits = random() % 50; visits != 0 && sender.in_progress() < 400; --visits)
+        sender.start(random() % 40);
+      step();
+    }
+  }
+  for (ScriptedKeeper& keeper : keepers) keeper.calm_down();
+  for (int steps = 0; sender.in_progress() != 0; ++steps) {
+    ASSERT_LT(steps, 10'000);
+    step();
+  }
+}
+
 }  // namespace
 }  // namespace farheap::runtime::ring_test

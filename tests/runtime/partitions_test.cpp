@@ -88,9 +88,10 @@ client::ReadRoutes routes_of_width(std::uint32_t width, std::uint32_t seconds) {
 
 /// For each keeper, how many of 32,768 even keys it has in each shard.
 std::vector<std::map<protocol::ShardIndex, int>> keys_by_keeper(
-    const ShardDeal& deal, const std::vector<Shares::Weight>& weights) {
+    const ShardDeal& deal, const std::vector<Shares::Weight>& weights, std::uint64_t away = 0) {
   Shares shares;
   shares.follow(deal, weights);
+  shares.follow(deal, weights, away);
   std::vector<std::map<protocol::ShardIndex, int>> keys(weights.size());
   for (protocol::ShardIndex shard = 0; shard < 64; ++shard) {
     for (std::uint64_t low = 0; low < 512; ++low)
@@ -153,6 +154,34 @@ TEST(Shares, GiveAKeeperWithAServerOnlyKeysThatItHasWhateverThePoolsShape) {
     }
   }
   EXPECT_GT(seated, 1000);
+}
+
+TEST(Shares, GiveTheKeysOfAKeeperThatIsAwayToThoseWhoseServersHaveThem) {
+  constexpr std::size_t kKeepers = 7;
+  constexpr std::uint32_t kUnreadServer = 7;
+  const client::ReadRoutes routes = routes_of_width(4, 4);
+  ShardDeal deal(8);
+  deal.follow(routes);
+  const std::vector weights(kKeepers, Shares::kFullWeight);
+  const auto usual = keys_by_keeper(deal, weights);
+  for (std::size_t away = 0; away < kKeepers; ++away) {
+    auto keys = keys_by_keeper(deal, weights, only_bit(away));
+    EXPECT_TRUE(keys[away].empty());
+    std::set<std::size_t> with_further_server;
+    for (std::size_t keeper = 0; keeper < kKeepers; ++keeper) {
+      if (keeper == away) continue;
+      for (const auto& [shard, count] : usual[keeper]) EXPECT_GE(keys[keeper][shard], count);
+      const protocol::ServerId server = deal.servers()->of_keeper(keeper, kKeepers).server;
+      for (const auto& [shard, count] : keys[keeper]) {
+        const auto [first, second] = routes.shards[shard].servers;
+        if (first + 1 == server || second + 1 == server) continue;
+        EXPECT_EQ(second, kUnreadServer);
+        with_further_server.insert(keeper);
+      }
+    }
+    EXPECT_LE(with_further_server.size(), 1U);
+  }
+  EXPECT_EQ(keys_by_keeper(deal, weights, only_bit(1) | only_bit(5)), usual);
 }
 
 std::size_t servers_for(const ServerDeal& deal, std::size_t keepers) {

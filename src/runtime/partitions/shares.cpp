@@ -21,11 +21,14 @@ Shares::Weight Shares::next_weight(Weight weight, Duration delay, Duration mean_
   return excess < Duration::zero() && weight < kFullWeight ? weight + 1 : weight;
 }
 
-void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights) {
+void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights, std::uint64_t away) {
   constexpr std::size_t kLeastPlaces = 32;
   constexpr std::size_t kPlacesPerKeeper = 64;
+  // With more away, a few stand-ins would be overloaded, so each sender serves itself.
+  constexpr std::size_t kKeepersForEachAway = 4;
+  if (std::popcount(away) * kKeepersForEachAway > weights.size()) away = 0;
   const std::uint64_t revision = deal.revision();
-  if (revision == revision_ && std::ranges::equal(weights, weights_)) return;
+  if (revision == revision_ && away == away_ && std::ranges::equal(weights, weights_)) return;
   const std::size_t keepers = weights.size();
   if (revision != revision_ || keepers != weights_.size()) {
     servers_ = deal.servers();
@@ -40,6 +43,7 @@ void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights) {
     }
   }
   weights_.assign(weights.begin(), weights.end());
+  away_ = away;
   revision_ = revision;
 
   std::array<std::uint8_t, kMostPartitions> room{};
@@ -54,9 +58,11 @@ void Shares::follow(const ShardDeal& deal, std::span<const Weight> weights) {
     return std::span(room).first(count != 0 ? count : keepers);
   };
   if (ranks_.empty()) return cut(by_place_, keepers_of({}));
-  for (std::span places = by_place_; const ServerDeal::Pair& pair : servers_->pairs()) {
-    cut(places.first(places_), keepers_of(pair.ranks));
-    places = places.subspan(places_);
+  for (std::size_t row = 0; row < servers_->pairs().size(); ++row) {
+    const std::span places = std::span(by_place_).subspan(row * places_, places_);
+    const std::span shares = keepers_of(servers_->pairs()[row].ranks);
+    cut(places, shares);
+    if (away != 0) stand_in(places, shares, row);
   }
 }
 
@@ -71,6 +77,25 @@ void Shares::cut(std::span<std::uint8_t> places, std::span<const std::uint8_t> s
     const std::size_t end = ((2 * so_far * places.size()) + total - 1) / (2 * total);
     std::ranges::fill(places.subspan(place, end - place), share);
     place = end;
+  }
+}
+
+// No other place moves, so every other key stays in its keeper's cache.
+void Shares::stand_in(std::span<std::uint8_t> places, std::span<const std::uint8_t> shares,
+                      std::size_t row) const {
+  const auto is_present = [this](std::size_t share) { return (away_ & only_bit(share)) == 0; };
+  std::array<std::uint8_t, kMostPartitions> room{};
+  std::span present(room.begin(), std::ranges::copy_if(shares, room.begin(), is_present).out);
+  if (present.size() == shares.size()) return;
+  if (present.empty()) {
+    std::size_t count = 0;
+    for (std::size_t share = 0; share < weights_.size(); ++share) {
+      if (is_present(share)) room[count++] = static_cast<std::uint8_t>(share);
+    }
+    present = std::span(room).subspan(row % count, 1);
+  }
+  for (std::size_t place = 0; place < places.size(); ++place) {
+    if (!is_present(places[place])) places[place] = present[place % present.size()];
   }
 }
 

@@ -77,13 +77,13 @@ Dispatcher::Route& Dispatcher::route_to(MemberIndex to) {
 
 void Dispatcher::follow(const Roster::View& view, Instant now) {
   if (view.revision == view_revision_ && now < follow_at_) return;
-  shares_.follow(deal_, std::span(view.weights).first(view.shares));
   for_each_bit(deaf_, [this](std::size_t member) {
     const Route& route = *routes_[member];
     if (route.ring.last_taken.load(std::memory_order_relaxed) == route.last_sent)
       deaf_ &= ~only_bit(member);
   });
   keepers_ = only_bit(route_to(own_).to);
+  std::uint64_t away = 0;
   for (std::size_t share = 0; share < view.shares; ++share) {
     const MemberIndex keeper =
         share == view.own_share ? own_ : circle_.member_on(view.prompt_keepers[share], own_);
@@ -91,7 +91,9 @@ void Dispatcher::follow(const Roster::View& view, Instant now) {
         (deaf_ & only_bit(keeper)) == 0 && (routes_[keeper] || circle_.try_open_ring(own_, keeper));
     route_of_[share] = &route_to(is_in_reach ? keeper : own_);
     keepers_ |= only_bit(route_of_[share]->to);
+    if (share != view.own_share && route_of_[share]->to == own_) away |= only_bit(share);
   }
+  shares_.follow(deal_, std::span(view.weights).first(view.shares), away);
   view_revision_ = view.revision;
   follow_at_ = now + kRoutingPeriod;
 }
