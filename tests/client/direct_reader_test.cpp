@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,7 @@ class DirectReaderTest : public ReaderTest {
     void answered(std::span<const Answer> answers, Instant /*now*/) override {
       for (const Answer& answer : answers) EXPECT_TRUE(answer.read->claim());
       answered_reads += answers.size();
+      if (after_answer) after_answer();
     }
     bool try_share(Read& read) override {
       if (wants_reads) read.retain();
@@ -28,6 +30,7 @@ class DirectReaderTest : public ReaderTest {
       return wants_reads;
     }
 
+    std::function<void()> after_answer;
     bool wants_reads = true;
     std::size_t answered_reads = 0;
     std::size_t shared_reads = 0;
@@ -75,6 +78,15 @@ TEST_F(DirectReaderTest, AServerThatHasLeftTheRoutesGetsNoFurtherRead) {
   reader.set_routes({.servers = {first.route(), second.route()}, .shards = {{1, {0}}}});
   read_through(direct);
   EXPECT_EQ(second.reads, 1U);
+}
+
+TEST_F(DirectReaderTest, AnExchangeThatTakesAReplyLeavesItsSendToTheNext) {
+  now = Clock::now() - 1s;  // After a reply it reads the real clock, by which a send is then due.
+  own.after_answer = [this] { direct.enqueue(make_read()); };
+  read_through(direct);
+  EXPECT_EQ(reader.stats().requests, 1U);
+  direct.exchange(now + gap, false);
+  EXPECT_EQ(reader.stats().requests, 2U);
 }
 
 TEST_F(DirectReaderTest, ALateReadIsAnsweredByTheOtherCopy) {

@@ -13,6 +13,7 @@ constexpr Duration kLongestUsualTurn = 50us;
 constexpr Duration kTurnMemory = 250us;
 constexpr Duration kShortestGather = 20us;
 constexpr Duration kLongestGather = 36us;
+constexpr Duration kUntilFull = 1h;
 
 constexpr Duration kBorrowingGap = 20ms;
 constexpr Duration kLongestDisuse = 1s;
@@ -89,7 +90,8 @@ bool DirectReader::exchange(Instant now, bool is_idle) {
       answered = true;
       now = Clock::now();
     }
-    send_due(*link, now, gather);
+    // A send would hold up those who waited for the reply. See journal/shared-stops.md.
+    send_due(*link, now, answered ? kUntilFull : gather);
     has_dozers |= link != last_.link && !link->has_work();
   }
   if (has_dozers) {
