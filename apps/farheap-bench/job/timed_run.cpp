@@ -32,13 +32,15 @@ struct Stage {
                  plan.accesses_per_s / kKeysPerQuery, plan.bursts),
         crew(crew),
         plan(plan),
-        start(arrivals.next() + (plan.overloaded_first ? Duration{} : plan.lead_in)),
+        first(arrivals.next()),
+        start(first + (plan.overloaded_first ? Duration{} : plan.lead_in)),
         end(plan.event ? Instant::max() : start + plan.length),
         workers(workers) {}
 
   Arrivals arrivals;
   const Crew& crew;
   const RunPlan& plan;
+  const Instant first;
   const Instant start;
   std::atomic<Instant> end;
   const Workers workers;
@@ -48,9 +50,13 @@ struct Stage {
 class alignas(64) QueryThread {
  public:
   QueryThread(Stage& stage, unsigned index)
-      : stage_(stage), random_(scatter(stage.plan.seed) + index) {
+      : own_arrivals_(stage.first, stage.plan.accesses_per_s / kKeysPerQuery / stage.crew.threads,
+                      stage.plan.bursts),
+        stage_(stage),
+        arrivals_(stage.workers == Workers::kSleepingTasks ? own_arrivals_ : stage.arrivals),
+        random_(scatter(stage.plan.seed) + index) {
     tally_.seconds.reserve((stage.plan.length / seconds(1)) + 1);
-    if (open_loop()) gap_ = stage.arrivals.draw_gap(random_);
+    if (open_loop()) gap_ = arrivals_.draw_gap(random_);
   }
 
   void run() {
@@ -187,7 +193,7 @@ class alignas(64) QueryThread {
   }
 
   bool over(Instant now) {
-    if (open_loop() && now - next_seen_ > stage_.plan.patience) next_seen_ = stage_.arrivals.next();
+    if (open_loop() && now - next_seen_ > stage_.plan.patience) next_seen_ = arrivals_.next();
     const Instant next = open_loop() ? next_seen_ : now;
     if (now - next > stage_.plan.patience) stage_.given_up = true;
     return (stage_.plan.drains ? next : now) >= stage_.end.load(std::memory_order_relaxed) ||
@@ -199,10 +205,10 @@ class alignas(64) QueryThread {
     due_ = admitted_ = now;
     if (is_flat_out(now)) return true;
     const Instant end = stage_.end.load(std::memory_order_relaxed);
-    const std::optional<Instant> due = stage_.arrivals.take(std::min(now, end), gap_, next_seen_);
+    const std::optional<Instant> due = arrivals_.take(std::min(now, end), gap_, next_seen_);
     if (!due) return false;
     due_ = *due;
-    gap_ = stage_.arrivals.draw_gap(random_);
+    gap_ = arrivals_.draw_gap(random_);
     return true;
   }
 
@@ -223,7 +229,7 @@ class alignas(64) QueryThread {
 
   void record(const QueryTimes& times) {
     const auto [due, admitted] = times;
-    if (open_loop()) stage_.arrivals.expect_to_take();
+    if (open_loop()) arrivals_.expect_to_take();
     const Instant now = Clock::now();
     if (now >= stage_.start) served_.store(served() + 1, std::memory_order_relaxed);
     if (due < stage_.start) return;
@@ -232,10 +238,14 @@ class alignas(64) QueryThread {
     tally_.service.record(now - admitted);
   }
 
+  // For sleeping tasks. From the shared stream, each thread's would take a run of arrivals in a
+  // row, and so meet the whole rate in turn.
+  Arrivals own_arrivals_;
   Stage& stage_;
+  Arrivals& arrivals_;
   Random random_;
   Duration gap_{};
-  Instant next_seen_ = stage_.arrivals.next();
+  Instant next_seen_ = arrivals_.next();
   Instant due_;
   Instant admitted_;
   std::exception_ptr failure_;
@@ -349,8 +359,10 @@ RunResult timed_run(Store& store, const Crew& crew, const RunPlan& plan) {
                    .packets = wire_packets() - packets_before,
                    .cpu_s = process_cpu_s() - cpu_s_before,
                    .lost = lost};
-  threads.front()->record_backlog(finished);
-  for (const auto& thread : threads) result.tally.merge(thread->tally());
+  for (const auto& thread : threads) {
+    thread->record_backlog(finished);
+    result.tally.merge(thread->tally());
+  }
   result.longest_flush = flushes.get();
   event.get();
   return result;
