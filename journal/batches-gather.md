@@ -14,12 +14,12 @@ With a quarter of accesses missing, that mean was 1.5 for `dependent-batches`, a
 
 ## The options
 
-Variants took turns every 67 ms in one run of the full job, on a shared AMD family 25. Each figure is the median of 22 or 23 such slots. **This was the only calm run of the day,** so nothing here was repeated.
+Variants took turns every 67 ms in one run of the full job, on a shared AMD family 25. Each figure is the median of 16 to 23 such slots, and each table is one run in a calm spell. Identical variants differ by about 10 µs at the p99, and by more at times.
 
 | `sleeping-tasks`: median and p99, µs | 1 M/s | 2 M/s | 3 M/s |
 |---|---|---|---|
 | 0.7's rule | 36, 109 | 36, 99 | 44, 105 |
-| **Gathering from 30% busy, as batches now do** | 37, 114 | **40, 82** | **42, 84** |
+| Gathering from 30% busy, as in 0.6.0 | 37, 114 | 40, 82 | 42, 84 |
 | From 55% | 36, 121 | 36, 99 | 42, 87 |
 | A thread that has been busy for 25 µs gathers on its own links | 37, 102 | 37, 95 | 44, 101 |
 | A task's reads wait for the round's end if another task is due | 38, 102 | 37, 91 | 44, 105 |
@@ -27,26 +27,52 @@ Variants took turns every 67 ms in one run of the full job, on a shared AMD fami
 | A thread stays awake for 200 µs more before a task is due | 37, 119 | 37, 104 | 45, 105 |
 | That, with longer spinning and no look at a sleeping task's stack | 36, 106 | 36, 99 | 44, 105 |
 
-At 1 M/s the first three rows probably run the same code, since no thread is 30% busy, so 10 µs is noise there. The gain costs the median 4 µs at 2 M/s.
-Waiting for the round's end gained half as much, and would delay a prefetch behind other tasks' work, so it was not kept.
+| At 2 M/s, on a slower host | Sleeping tasks | Polling tasks | Dependent batches | The same, sleeping | `dependent`, sleeping |
+|---|---|---|---|---|---|
+| 0.7's rule | 49, 202 | 33, 104 | 77, 187 | 94, 311 | 111, 368 |
+| **Batches gather from 30%** | **49, 128** | **33, 92** | **76, 180** | **93, 304** | **110, 352** |
+| From 15% | 47, 115 | 40, 115 | 79, 187 | 93, 367 | 109, 373 |
+| From 30%, and lone misses from 55% | 48, 123 | 33, 102 | 79, 201 | 101, 259 | 124, 330 |
+| From 30%, and reads wait for the round's end | 50, 131 | 34, 108 | 76, 185 | 90, 271 | 106, 303 |
 
-In the other runs the host took between a tenth and half of the cores' time. One of them had the final rule, though with the count of waits described below:
+Waiting for the round's end takes a tenth off sleeping tasks' dependent lookups, and leaves them far over the budget. It was not kept. By arithmetic, two tasks that compute for as long as a trip would then wait together instead of in turn, and lose a third of their rate.
 
-| The median slot's p90, µs | 0.7's rule | The new one |
+Staying awake for 60 to 900 µs more took 10 µs off the p90 at 0.25 and 1 M/s in a third run, and nothing at 2 M/s. That is too little for the CPU that it costs.
+
+## In turn with 0.6.0
+
+Runs of 3 s on the shared machine, in the order old, new, new, old, old, new. The old program has today's companions and 0.7.0's servers. The new one is the laboratory, with the rule that was kept. Every answer was checked, but not every key at the end.
+
+| p99, µs | 0.6.0 | Now |
 |---|---|---|
-| `tasks@2e6` | 237 | 170 |
-| `sleeping-tasks@1.5e6` | Over 1,000 | 887 |
-| `overload+sleeping-tasks@2e6` | 856 | 898 |
-| `dependent-batches@2e6`, which should not change | 439 | 449 |
+| `sleeping-tasks@2.5e5` | 329, 329, 307 | 257, 200, 252 |
+| `@1e6` | 291, 267, 212 | 293, 288, 222 |
+| `@2e6` | 185, 384, 185 | 146, 372, 124 |
+| `@4e6` | 174, 246, 153 | 132, 168, 106 |
+| `@8e6` | 321, 239, 282 | 8,653; 566; 138 |
+| `tasks@2e6` | 144, 100, 100 | 94, 113, 75 |
+| `find-many@2e6` | 156, 121, 95 | 127, 115, 94 |
+| `plain-threads@1e6` | 106, 108, 95 | 89, 78, 76 |
+| `overload+plain-threads@2e6` | 157, 159, 105 | 136, 94, 81 |
+| `sleeping-threads@1e6` | 404, 275, 270 | 279, 264, 313 |
+| `dependent-batches@1e6` | 201, 161, 154 | 223, 144, 149 |
+| `@2e6` | 229, 204, 203 | 199, 162, 169 |
+| The same, after an overload | 241, 239, 205 | 188, 226, 187 |
+| Pipelines at 2 M/s | 188, 102, 111 | 141, 130, 129 |
+
+Three rows may be worse than 0.6.0's, and are not traced: sleeping tasks at 1 and 8 M/s, and pipelines at 2 M/s. Runs this short cannot tell that from the host. The median slot at 8 M/s had 277, 224 and 238 before, and 202, 282 and 127 now.
 
 ## Wrong guesses
 
+- **That sleeping tasks could share one stream of arrivals.** At the start each thread's 32 tasks take 32 arrivals in a row, and at a low rate they keep that order. So each thread meets the whole rate in turn, which is probably why 1 M/s is slower than 2 above. This was found by reading.
+  Each thread now has its own stream. **Every figure for sleeping tasks on this page is from before that,** and the change is the benchmark's, not the library's.
 - **That a task's waits count its trips.** A wait ends after 150 µs to look for a stopped thread, so slow trips counted several times, and batches of four looked like batches of two or less. The meter counts the runs of a task in which it missed.
-- That sleeping was the cause. Staying awake changed nothing on a calm host.
+- That sleeping was the cause of the bump.
 
-## What is not known
+## What stands in the way
 
-- **The sweep in turn with 0.6.0 was not made.** 0.6.0 was built with the new companions, but its only run had a p99 of 0.85 to 15 ms, as did 0.7's on that host. The second row above is 0.6.0's rule in today's code.
-- **Nothing was changed for dependent lookups, plain threads, two cores or the time after an overload,** since no run of them was calm. [Four trips](task-misses.md#few-misses-should-not-gather) still take most of the budget, and [plain threads](miss-latency.md#plain-threads-private-lanes) are nearly full at 2 M/s.
+- **Dependent lookups.** A tenth of `dependent-batches` [make four trips](task-misses.md#few-misses-should-not-gather). It had a p99 of 141 to 178 µs in the median slot at 1 M/s, so less queueing has little to give. In sleeping tasks it misses, and no rule for gathering took it under 259.
+- **Sleeping threads** [miss with no far memory at all](miss-latency.md#sleeping-threads).
+- **Not run:** two cores, `all-writes`, `churn`, mixed sizes, bursts of writes, each interface's limit, and anything for 60 s. In most runs the host took a tenth to a half of the cores' time, and no variant could be told from another.
 
-The variants are in [batches-gather.patch](batches-gather.patch). It applies to "Add sleeping tasks, find_many and overloads to the main job's companions", and must never ship.
+The variants are in [batches-gather.patch](batches-gather.patch), which counts batches by waits. It applies to "Add sleeping tasks, find_many and overloads to the main job's companions", and must never ship.
