@@ -41,7 +41,7 @@ The run with all the variants had 6 of 26, and two of those came as its repair e
 So **a server of over about 4 GB gains nothing,** and its repair at peak traffic still makes about half a percent more queries late. There the time to two copies wins.
 A fixed rest would have taken that scenario far past its 30 s. The share of reads cannot tell it from the main job, since a worker gets about 40,000 requests a second in both.
 
-**Not fixed:** the deal is all or nothing. On the busy machine a server had restarted and held only two shards, and another was then paused. No keeper kept a server of its own, and their turns were half as long again. The deal could leave such a server out.
+**Not fixed then:** the deal was all or nothing. On the busy machine a server had restarted and held only two shards, and another was then paused. No keeper kept a server of its own, and their turns were half as long again. [It now leaves such a server out](uneven-deals.md).
 
 ## With disks
 

@@ -87,6 +87,8 @@ The timer's gaps alone are about 1% of the time, so the echo's p99 falls on eith
 
 ## Still unbounded
 
+[long-steps](long-steps.md) takes these up.
+
 - A TLS handshake takes a worker over 200 µs, two or three times a second as a repair starts.
 - A repair's page that has unsaved objects reads its shard's whole tail in one step. That is rare, but took over 200 µs twenty times a second while the client was behind.
 - A reply that wakes a sleeping client over loopback takes 40 to 55 µs to send.
