@@ -29,7 +29,8 @@ LoneServer::LoneServer(std::uint64_t capacity_bytes, server::Archive* archive, s
   if (archive != nullptr) {
     archive->restore(holdings_);
     holdings_.list_doubts({});
-    checkpointer_.emplace(archive->log(), holdings_, lane_, static_cast<Outputs&>(*this), upkeep_);
+    checkpointer_.emplace(archive->log(), holdings_, lane_, static_cast<Outputs&>(*this), upkeep_,
+                          merger_);
   }
   lane_.enter();
   protocol::HeapRecord record{.heap = kHeap, .epoch = 1, .owner_epoch = 1};

@@ -65,6 +65,7 @@ class LoneServer final : private server::Outputs {
   server::StreamWriter writer_;
   server::Prefaulter prefaulter_{holdings_.store().pages()};
   server::UpkeepQueue upkeep_;
+  server::PageMerger merger_{holdings_, 0, *this, upkeep_};
   std::optional<server::Checkpointer> checkpointer_;
   server::Owner owner_;
   std::array<Stream, kShards> streams_;
