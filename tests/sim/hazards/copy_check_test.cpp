@@ -1,6 +1,7 @@
 // Orders of answers that the comparison of a restarted copy must not be misled by.
 #include "server/replica/copy_check.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -163,6 +164,12 @@ TEST(LastCopysCheck, CountsAWriteThatWasSavedAfterTheSubstituteCame) {
   substitute.note_watermark({2, 2}, 21);
   expect_kept_for_a_clone(own, substitute);
   EXPECT_EQ(judge_last_copy(own, substitute), CopyCheck::Verdict::kSound);
+}
+
+// Expected to fail: journal/bugs/accept-loss-passes-a-disk-that-has-forgotten-its-fill.md.
+TEST(LastCopysCheck, KnownBugPassesACopyThatHasForgottenItsFill) {
+  const CopyCheck::Verdict verdict = judge_last_copy({}, {.since = 21});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(verdict, CopyCheck::Verdict::kSound), "verdict");
 }
 
 TEST(SealedCheck, OfTwoUnfinishedFillsThatProveEachOtherBehindOneIsKept) {
