@@ -35,9 +35,29 @@ Variants took turns every 67 ms in one run of the full job, on a shared AMD fami
 | From 30%, and lone misses from 55% | 48, 123 | 33, 102 | 79, 201 | 101, 259 | 124, 330 |
 | From 30%, and reads wait for the round's end | 50, 131 | 34, 108 | 76, 185 | 90, 271 | 106, 303 |
 
-Waiting for the round's end takes a tenth off sleeping tasks' dependent lookups, and leaves them far over the budget. It was not kept. By arithmetic, two tasks that compute for as long as a trip would then wait together instead of in turn, and lose a third of their rate.
+Waiting for the round's end takes a tenth to a fifth off sleeping tasks' dependent lookups, and leaves them far over the budget. It was not kept. By arithmetic, two tasks that compute for as long as a trip would then wait together instead of in turn, and lose a third of their rate.
 
 Staying awake for 60 to 900 µs more took 10 µs off the p90 at 0.25 and 1 M/s in a third run, and nothing at 2 M/s. That is too little for the CPU that it costs.
+
+## On an idle machine
+
+The same laboratory on a family 25, in three runs of 6 s. Each figure is the median slot's p99, in µs.
+
+| | 0.7's rule | **Batches gather** | And reads wait for the round's end |
+|---|---|---|---|
+| `sleeping-tasks@1e6` | 246, 253, 225 | 202, 195, 206 | 179, 180, 184 |
+| `@2e6` | 237, 254, 189 | **131, 131, 132** | 132, 138, 120 |
+| `@3e6` | 136, 141, 132 | 128, 136, 135 | 133, 133, 130 |
+| `tasks@2e6` | 107, 108, 110 | 109, 111, 108 | 116, 102, 107 |
+| `find-many@2e6` | 127, 118, 125 | 125, 120, 123 | 126, 111, 126 |
+| `dependent-batches@2e6` | 193, 176, 193 | 195, 186, 195 | 187, 175, 193 |
+| The same, after an overload | 206, 190, 196 | 198, 191, 206 | 206, 191, 196 |
+| The same, in sleeping tasks | 330, 343, 338 | 362, 332, 326 | 283, 261, 273 |
+| `dependent@2e6` | 278, 251, 278 | 289, 249, 289 | 282, 258, 286 |
+| `overload+plain-threads@2e6` | 109, 97, 118 | 107, 98, 119 | 106, 98, 112 |
+
+`dependent-batches@2e6` had 4, 1 and 2 bad seconds of 6, and 6, 3 and 4 after an overload, so **it does not hold.** No variant helped it, nor did keeping idle threads from upkeep.
+The last column is the next thing to try, once it has been timed flat out with few tasks that compute.
 
 ## In turn with 0.6.0
 
@@ -73,6 +93,6 @@ Three rows may be worse than 0.6.0's, and are not traced: sleeping tasks at 1 an
 
 - **Dependent lookups.** A tenth of `dependent-batches` [make four trips](task-misses.md#few-misses-should-not-gather). It had a p99 of 141 to 178 µs in the median slot at 1 M/s, so less queueing has little to give. In sleeping tasks it misses, and no rule for gathering took it under 259.
 - **Sleeping threads** [miss with no far memory at all](miss-latency.md#sleeping-threads).
-- **Not run:** two cores, `all-writes`, `churn`, mixed sizes, bursts of writes, each interface's limit, and anything for 60 s. In most runs the host took a tenth to a half of the cores' time, and no variant could be told from another.
+- **Not run:** two cores, `all-writes`, `churn`, mixed sizes, bursts of writes, each interface's limit, and anything for 60 s. In most runs on the shared machine, the host took a tenth to a half of the cores' time, and no variant could be told from another.
 
 The variants are in [batches-gather.patch](batches-gather.patch), which counts batches by waits. It applies to "Add sleeping tasks, find_many and overloads to the main job's companions", and must never ship.
