@@ -48,6 +48,8 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How much of a query thread's time may upkeep have? | [upkeep-share](upkeep-share.md) |
 | What grew with idle containers, a smaller cache, or many queries at once? | [no-cliffs](no-cliffs.md) |
 | What do a dead server, a repair and a disk's threads cost the slowest queries? | [failure-at-peak](failure-at-peak.md) |
+| Does a query that needs fewer cores meet fewer stops? | [shared-stops](shared-stops.md) |
+| Which server does a keeper get when one holds little? | [uneven-deals](uneven-deals.md) |
 | Why did a flush stop beside a paused server? | [flush-beside-a-pause](flush-beside-a-pause.md) |
 | What did the reworked core gain, all together? | [faster-core-0.7](faster-core-0.7.md) |
 
@@ -56,6 +58,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Decision | Entry |
 |---|---|
 | How do misses share packets, with no thread sleeping? | [misses](misses.md) |
+| Why were sleeping tasks slower at the customer's rate? | [batches-gather](batches-gather.md) |
 | Where does a miss wait? | [miss-latency](miss-latency.md) |
 | Whose socket does a read use? | [kept-lanes](kept-lanes.md) |
 | How does a pipeline's miss avoid shared state? | [own-fetches](own-fetches.md) |
@@ -92,6 +95,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How is a large container cleared at once? | [dropping](dropping.md) |
 | How do a handover, a close and an exit keep exactly the calls that returned? | [one-gate](one-gate.md) |
 | Who hears of a failure that nobody waits for? | [unseen-failures](unseen-failures.md) |
+| Why did saving wait for lines that it had prefetched? | [dropped-prefetches](dropped-prefetches.md) |
 
 ## The API and containers
 
@@ -103,6 +107,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What may an unnamed guard or element give out? | [temporaries](temporaries.md) |
 | Which calls of the standard maps can be offered? | [standard-calls](standard-calls.md) |
 | May a guard cross a `co_await`? | [travelling-guards](travelling-guards.md) |
+| How does a long run of frees wait for its pointers? | [deferred-frees](deferred-frees.md) |
 | When is an object freed while write guards keep overlapping? | [frees-among-guards](frees-among-guards.md) |
 | What happens at a fork, a takeover or an exit? | [life-cycle](life-cycle.md) |
 | How does a new process take a heap from a running one? | [handover](handover.md) |
@@ -173,12 +178,13 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | How cheap can its write be? | [server-writes](server-writes.md) |
 | What is left in the cost of saving? | [cost-of-saving](cost-of-saving.md) |
 | What does a read wait for there? | [server-tail](server-tail.md) |
-| Which of its steps were too long? | [server-steps](server-steps.md) |
+| Which of its steps were too long? | [server-steps](server-steps.md), [long-steps](long-steps.md) |
 | How is its memory bounded? | [server-bound](server-bound.md) |
 | How does one serve a thousand clients? | [hot-server](hot-server.md) |
 | Why do those wait longer than ten? | [many-light-clients](many-light-clients.md) |
 | What goes to disk, and when? | [server-disks](server-disks.md) |
 | Can second copies live on flash? | [flash](flash.md) |
+| How do misses go before a repair on flash? | [misses-before-repair](misses-before-repair.md) |
 | How is an old disk known? | [old-disks](old-disks.md) |
 | Who checks objects that nobody reads? | [scrubbing](scrubbing.md) |
 | What is a copy that a disk cannot show? | [unknown-is-never-empty](unknown-is-never-empty.md) |
