@@ -16,15 +16,6 @@ class LostSettings : public LostShardsTest {
   /// Enough that some heap is all but sure to lose any one record.
   static constexpr std::size_t kHeaps = 36;
 
-#ifdef FARHEAP_SANITIZED
-  // Four times a second, servers report each degraded shard and the leader reviews it. A sanitized
-  // pool on a slow machine has no time for thousands. A third of the shards is lost all the same.
-  void SetUp() override {
-    start({.servers = 3, .coordinator_flags = {"--shards=12"}});
-    reopen();
-  }
-#endif
-
   static runtime::OpenHeap& inside(const Heap& heap) { return unwrap(heap.objects()).heap(); }
   static ObjectSpace settings_of(const Heap& heap) { return inside(heap).open_space(0, ""); }
 
