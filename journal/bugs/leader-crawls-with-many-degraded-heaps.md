@@ -13,6 +13,4 @@ The coordinator used a whole core.
 
 **Cost.** A second copy of each server's reports.
 
-**Tried and failed.** Nothing.
-
-**What remains.** Four times a second, each server reports every fill and doubted copy, and the leader reviews every degraded heap. That is linear, but under ThreadSanitizer these 73 heaps took 45% of a core in the leader, and 32% and 40% in two servers' control threads. On a machine two to three times slower the test ran out of its 600 s, and on two or three busy cores here an open timed out, in both of two runs. It was no deadlock. Reports of only what has changed would need a new protocol, and were not tried. So sanitized builds of `LostSettings` now have 12 shards in a heap, and others still have 64. The test then took 54 s on one core, and passed in 237 s on about 0.4 of one.
+**Tried and failed.** The linear cost that was left made the same test run out of its 600 s on a machine two to three times slower. Sanitized builds of `LostSettings` were then given 12 shards in a heap in place of 64, and the test took 54 s on one core and 237 s on about 0.4 of one. That was taken back: the test was not wrong, it had shown a real overload, and a lighter workload only hid it. [The cost of waiting](../cost-of-waiting-repairs.md) has what was done instead, and what remains.

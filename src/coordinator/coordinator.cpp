@@ -128,6 +128,18 @@ void Coordinator::receive(LinkId link, protocol::ControlMessage message, Instant
   }
 }
 
+bool Coordinator::receive_rest(LinkId link, protocol::Heartbeat rest, Instant now) {
+  const auto found = links_.find(link);
+  if (found == links_.end() || !found->second.unread.empty()) return false;
+  Server* server = roster_.find(found->second.server);
+  if (server == nullptr || server->link != link || !server->reported) return false;
+  now_ = now;
+  rest.fills = std::exchange(server->latest.fills, {});
+  rest.copies = std::exchange(server->latest.copies, {});
+  heartbeat(*server, std::move(rest));
+  return true;
+}
+
 void Coordinator::from_node(LinkId id, Link& link, protocol::ControlMessage message) {
   if (link.is_refused) return;
   const auto* call = std::get_if<protocol::OperatorCall>(&message);

@@ -53,6 +53,9 @@ class Coordinator {
   /// Comes before that if the peer's host has closed the link in good order.
   void host_closed(LinkId link);
   void receive(LinkId link, protocol::ControlMessage message, Instant now);
+  /// Receives a heartbeat that has the lists of the link's last one (heartbeat_lists.hpp). If it
+  /// returns false, it needs the whole message.
+  bool receive_rest(LinkId link, protocol::Heartbeat rest, Instant now);
   /// A probe's connection was refused. Any other result needs no report.
   void probe_refused(ServerId server, Instant now);
   /// Whether a server of `Actions::joins` has answered a connection to its address. It gets no

@@ -23,6 +23,7 @@
 #include "coordinator/io/server_memo.hpp"
 #include "farheap/errors.hpp"
 #include "protocol/control.hpp"
+#include "protocol/heartbeat_lists.hpp"
 #include "transport/listener.hpp"
 
 namespace farheap::coordinator {
@@ -34,6 +35,7 @@ using transport::Endpoint;
 
 /// Enough for the first heartbeat of a server with 20,000 heaps.
 constexpr std::size_t kMaxMessageBytes = 16 * kMiB;
+constexpr std::size_t kLongHeartbeatBytes = 16 * kKiB;
 constexpr std::size_t kMostBytesBeforeAPing = 4 * kKiB;
 
 /// Coordinators on different machines may all listen on one wildcard or loopback address.
@@ -130,6 +132,7 @@ class Service::Driver {
  private:
   /// With thousands of heaps in repair, a tick can take longer than the interval of its walks.
   void tick() {
+    read_held_heartbeats();
     const Duration before = thread_cpu_time();
     follow_most_servers_keys();
     machine_.tick(Clock::now());
@@ -141,22 +144,56 @@ class Service::Driver {
   void accept(std::unique_ptr<Connection> connection) {
     const LinkId link = ++last_link_;
     machine_.link_opened(link, connection->identity().tenant, connection->identity().only_reads);
-    connection->set_handlers(
-        {.on_frame = [this, link](auto frame) { receive(link, protocol::decode_control(frame)); },
-         .on_close =
-             [this, link](const transport::CloseReason& reason) {
-               if (reason.orderly) machine_.host_closed(link);
-               drop(link);
-             }});
+    connection->set_handlers({.on_frame = [this, link](auto frame) { receive(link, frame); },
+                              .on_close =
+                                  [this, link](const transport::CloseReason& reason) {
+                                    if (reason.orderly) machine_.host_closed(link);
+                                    drop(link);
+                                  }});
     links_[link] = std::move(connection);
   }
 
-  void receive(LinkId link, std::optional<protocol::ControlMessage> message) {
+  /// Long heartbeats that have piled up on a link are read as one, or the pile could only grow.
+  void receive(LinkId link, std::string_view frame) {
+    const auto held = held_heartbeats_.find(link);
+    const bool may_wait = (held != held_heartbeats_.end() || frame.size() >= kLongHeartbeatBytes) &&
+                          servers_.contains(link) && protocol::is_heartbeat(frame);
+    if (may_wait && held == held_heartbeats_.end()) {
+      held_heartbeats_.emplace(link, frame);
+      return act_soon();
+    }
+    if (may_wait) {
+      if (auto both = protocol::merge_heartbeats(held->second, frame)) {
+        held->second = std::move(*both);
+        return;
+      }
+    }
+    read_held_heartbeat(link);
+    if (links_.contains(link)) read(link, frame);
+  }
+
+  void read_held_heartbeat(LinkId link) {
+    if (const auto held = held_heartbeats_.extract(link)) read(link, held.mapped());
+  }
+
+  void read_held_heartbeats() {
+    while (!held_heartbeats_.empty()) read_held_heartbeat(held_heartbeats_.begin()->first);
+  }
+
+  void read(LinkId link, std::string_view frame) {
+    const auto last = last_lists_.find(link);
+    if (last != last_lists_.end()) {
+      std::optional<protocol::Heartbeat> rest = last->second.decode_rest(frame);
+      if (rest && machine_.receive_rest(link, std::move(*rest), Clock::now())) return act_soon();
+    }
+    std::optional<protocol::ControlMessage> message = protocol::decode_control(frame);
     if (!message) {
       peer_log_.warn("a malformed message came from " + links_.at(link)->peer().to_string());
       drop(link);
       return;
     }
+    if (servers_.contains(link) && std::holds_alternative<protocol::Heartbeat>(*message))
+      last_lists_[link].remember(frame);
     if (const auto* update = std::get_if<protocol::KeyUpdate>(&*message);
         update != nullptr && servers_.contains(link)) {
       if (const auto news = transport::KeyNews::parse(update->news)) hear_key_news(link, *news);
@@ -167,6 +204,7 @@ class Service::Driver {
   }
 
   void drop(LinkId link) {
+    read_held_heartbeat(link);
     machine_.link_closed(link, Clock::now());
     act_soon();
     forget(link);
@@ -178,6 +216,7 @@ class Service::Driver {
   }
 
   void act() {
+    read_held_heartbeats();
     act_posted_ = false;
     Actions actions = machine_.take_actions();
     for (const std::string& event : actions.events) spdlog::info("{}", event);
@@ -231,6 +270,8 @@ class Service::Driver {
 
   void forget(LinkId link) {
     servers_.erase(link);
+    last_lists_.erase(link);
+    held_heartbeats_.erase(link);
     key_poll_.forget(link);
     links_.erase(link);
   }
@@ -321,7 +362,9 @@ class Service::Driver {
   Coordinator machine_;
   std::map<LinkId, std::unique_ptr<Connection>> links_;
   std::set<LinkId> servers_;  // The links of those that were let into the pool.
-  std::string key_news_;      // As they were last told.
+  std::map<LinkId, protocol::LastLists> last_lists_;
+  std::map<LinkId, std::string> held_heartbeats_;  // Until the end of the loop's turn.
+  std::string key_news_;                           // As they were last told.
   KeyPoll key_poll_;
   std::optional<std::size_t> noted_servers_;
   std::map<ServerId, PortProbe> probes_;

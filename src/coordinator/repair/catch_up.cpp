@@ -54,6 +54,11 @@ ServerId find_returned_server(const Pool& pool, const Heap& heap, ShardIndex ind
 
 bool awaits_return(const Pool& pool, const Heap& heap, ShardIndex index,
                    const protocol::Shard& shard, std::set<ServerId>& no_longer_awaited) {
+  const auto is_awaited = [&](const protocol::OustedCopy& copy) {
+    return copy.since == 0 && !may_be_erased(copy) && shard.find_member(copy.server) == nullptr &&
+           is_expected_back(pool.roster.at(copy.server), pool.now);
+  };
+  if (std::ranges::none_of(shard.ousted, is_awaited)) return false;
   const Cover cover(pool.roster, heap, index, shard);
   const auto is_second_copy = [&](ServerId id) {
     const Server& server = pool.roster.at(id);
@@ -71,11 +76,7 @@ bool awaits_return(const Pool& pool, const Heap& heap, ShardIndex index,
     return pool.roster.at(member.server).latest.is_short_of_tombstone_room;
   };
   for (const protocol::OustedCopy& copy : shard.ousted) {
-    const Server& server = pool.roster.at(copy.server);
-    if (copy.since != 0 || may_be_erased(copy) || shard.find_member(copy.server) != nullptr ||
-        !is_expected_back(server, pool.now)) {
-      continue;
-    }
+    if (!is_awaited(copy)) continue;
     if (std::ranges::none_of(shard.members, is_short_of_room)) return true;
     no_longer_awaited.insert(copy.server);
   }

@@ -5,7 +5,7 @@
 
 #include "base/check.hpp"
 #include "coordinator/repair/catch_up.hpp"
-#include "coordinator/repair/shard_review.hpp"
+#include "coordinator/repair/shard_facts.hpp"
 #include "coordinator/state/spans.hpp"
 #include "protocol/released_copy.hpp"
 
@@ -18,6 +18,8 @@ using protocol::Member;
 using protocol::Shard;
 
 constexpr Duration kSweepInterval = 250ms;
+/// By then the short timeouts of a review have passed.
+constexpr Duration kOnlyWaitsAfter = 5s;
 constexpr std::size_t kMostHeapsReviewedAtOnce = 256;
 constexpr std::size_t kHeapsInASlice = 32;
 constexpr Duration kSliceInterval = 50ms;
@@ -85,6 +87,15 @@ bool completes(const Shard& shard, ServerId holder) {
   return covered(shard, counts, shard.epoch);
 }
 
+/// Whether the heap's reviews are timing or following something.
+bool needs_each_sweep(const Heap& heap, Instant now) {
+  const auto any_active = [&](const auto& streaks) {
+    return std::ranges::any_of(streaks, [&](const auto& one) { return one.second.active(now); });
+  };
+  return any_active(heap.complaints) || any_active(heap.unheard_orders) ||
+         any_active(heap.stuck_checks) || !heap.questions.empty() || !heap.maybe_unmended.empty();
+}
+
 bool spans_domains(Roster& roster) {
   const Server* first = nullptr;
   for (const auto& [id, server] : roster.servers()) {
@@ -144,17 +155,25 @@ void swap_copies(Pool& pool, Placer& placer, Heap& heap, ShardIndex index) {
   pool.catalog.set_shard(heap, index, std::move(shard), "its members trade roles");
 }
 
+void Repairer::review(HeapId heap) {
+  due_.insert(heap);
+  waits_.erase(heap);
+}
+
 void Repairer::review_heaps_on(const Server& server) {
   for (const auto& [heap, copies] : server.assigned.copies_by_heap) due_.insert(heap);
   // It may be the place that others were waiting for.
+  waits_.clear();
   sweep_at_ = {};
   recount_due_ = true;
   check_domains();
 }
 
 void Repairer::note_fills(const Server& server) {
+  std::optional<HeapId> stalled;
   for (const protocol::FillReport& fill : server.latest.fills) {
     if (fill.state == FillState::kRunning) continue;
+    if (fill.state == FillState::kStalled && fill.heap == stalled) continue;
     Heap* heap = pool_.catalog.find(fill.heap);
     if (heap == nullptr || fill.shard >= heap->record.shards.size()) continue;
     const Member* member = heap->record.shards[fill.shard].find_member(server.id());
@@ -171,10 +190,18 @@ void Repairer::note_fills(const Server& server) {
     } else if (const Server* source = pool_.roster.find(fill.source);
                fill.state == FillState::kStalled && source != nullptr && source->audible &&
                !stalls_fills(*source) && !source->has_failed_flash() && !stalls_fills(server)) {
-      heap->stalls[server.id()].extend(pool_.now);
-      review(fill.heap);
+      note_stall(*heap, server);
+      stalled = fill.heap;
     }
   }
+}
+
+// A stall is news only when it comes to be believed.
+void Repairer::note_stall(Heap& heap, const Server& server) {
+  Streak& stall = heap.stalls[server.id()];
+  const bool was_believed = stall.length(pool_.now) >= kComplaintsBelievedAfter;
+  if (stall.extend(pool_.now) >= kComplaintsBelievedAfter && !was_believed) review(heap.id());
+  pool_.unsettled.insert(heap.id());
 }
 
 void Repairer::complain(Heap& heap, Server& server, bool answers_pings) {
@@ -283,8 +310,41 @@ void Repairer::note_idle(Heap& heap, const protocol::IdleEpochs& idle) {
 void Repairer::tick() {
   if (pool_.now < sweep_at_) return;
   sweep_at_ = pool_.now + kSweepInterval;
-  due_.insert(pool_.unsettled.begin(), pool_.unsettled.end());
+  sweep();
   recount_transfers();
+}
+
+// Heaps that only wait take turns, so that a long wait costs little however many there are.
+void Repairer::sweep() {
+  const bool awaits_server = std::ranges::any_of(pool_.roster.servers(), [&](const auto& entry) {
+    const Server& server = entry.second;
+    return server.has_doubts || pool_.now < server.awaited_until;
+  });
+  if (awaits_server) waits_.clear();
+  waiting_heaps_.begin_round();
+  for (const HeapId id : pool_.unsettled) {
+    const Heap* heap = pool_.catalog.find(id);
+    const auto wait = waits_.find(id);
+    const bool only_waits = heap != nullptr && wait != waits_.end() &&
+                            pool_.now - wait->second.since >= kOnlyWaitsAfter &&
+                            wait->second.epoch == heap->record.epoch &&
+                            !needs_each_sweep(*heap, pool_.now);
+    if (!only_waits || waiting_heaps_.is_turn_of(id)) {
+      due_.insert(id);
+      continue;
+    }
+    if (wait->second.undone.is_stranded) pool_.stranded.extend(pool_.now);
+    if (wait->second.undone.repair_is_stranded) pool_.repair_stranded.extend(pool_.now);
+  }
+}
+
+void Repairer::note_wait(const Heap& heap, Undone undone) {
+  Wait& wait = waits_[heap.id()];
+  if (std::exchange(wait.epoch, heap.record.epoch) != heap.record.epoch || heap.draft ||
+      undone.has_moves || !pool_.confirmed(heap)) {
+    wait.since = pool_.now;
+  }
+  wait.undone = undone;
 }
 
 void Repairer::check_domains() {
@@ -327,10 +387,14 @@ void Repairer::review_now(HeapId id) {
 void Repairer::run_reviews(const std::set<HeapId>& heaps) {
   for (const HeapId id : heaps) {
     Heap* heap = pool_.catalog.find(id);
-    if (heap == nullptr || (pool_.confirmed(*heap) && review_shards(pool_, *heap))) {
+    Undone undone;
+    ++review_count_;
+    if (heap == nullptr || (pool_.confirmed(*heap) && review_shards(pool_, *heap, &undone))) {
       pool_.unsettled.erase(id);
+      waits_.erase(id);
     } else {
       pool_.unsettled.insert(id);
+      note_wait(*heap, undone);
     }
   }
   if (std::exchange(recount_due_, false)) recount_transfers();

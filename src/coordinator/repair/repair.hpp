@@ -9,7 +9,9 @@
 #include <map>
 #include <set>
 
+#include "base/rota.hpp"
 #include "coordinator/placement/placement.hpp"
+#include "coordinator/repair/shard_review.hpp"
 #include "coordinator/state/pool.hpp"
 
 namespace farheap::coordinator {
@@ -40,7 +42,8 @@ class Repairer {
  public:
   explicit Repairer(Pool& pool) : pool_(pool) {}
 
-  void review(HeapId heap) { due_.insert(heap); }
+  /// Something has happened to the heap.
+  void review(HeapId heap);
   void review_heaps_on(const Server& server);
   /// Acts on the fills in the server's last heartbeat.
   void note_fills(const Server& server);
@@ -58,8 +61,20 @@ class Repairer {
   void review_now(HeapId id);
   /// Sums up what repairs and moves will add to each server and take from it. Each sweep does.
   void recount_transfers();
+  /// Of heaps, since the start.
+  std::uint64_t review_count() const { return review_count_; }
 
  private:
+  /// An unsettled heap to which nothing has happened, and whose reviews have changed nothing.
+  struct Wait {
+    Instant since;
+    Epoch epoch = 0;
+    Undone undone;
+  };
+
+  void sweep();
+  void note_wait(const Heap& heap, Undone undone);
+  void note_stall(Heap& heap, const Server& server);
   void note_disk_wait(Heap& heap, Server& server);
   bool believes_slow(const Server& server, bool is_being_filled);
   std::set<HeapId> take_due();
@@ -68,6 +83,9 @@ class Repairer {
 
   Pool& pool_;
   std::set<HeapId> due_;
+  std::map<HeapId, Wait> waits_;
+  Rota waiting_heaps_;
+  std::uint64_t review_count_ = 0;
   HeapId last_in_slice_ = 0;
   Instant slice_at_;
   std::map<ServerId, Streak> disk_waits_;  // Complaints that a slow disk explains.

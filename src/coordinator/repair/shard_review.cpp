@@ -63,6 +63,8 @@ class Review {
     return leaver == nullptr && shard.ousted.empty();
   }
 
+  const Undone& undone() const { return undone_; }
+
  private:
   Server& server(ServerId id) const { return pool_.roster.at(id); }
 
@@ -136,6 +138,8 @@ class Review {
   }
 
   void book_room(const ShardFacts& facts, const ShardPlan& plan) {
+    undone_.is_stranded |= plan.is_stranded;
+    undone_.repair_is_stranded |= plan.repair_is_stranded;
     if (plan.is_stranded) pool_.stranded.extend(pool_.now);
     if (plan.repair_is_stranded) pool_.repair_stranded.extend(pool_.now);
     for (const auto& [target, bytes] : plan.transfers)
@@ -161,6 +165,7 @@ class Review {
   }
 
   void move_away(ShardIndex index, Server& leaver) {
+    undone_.has_moves = true;
     // Room that turns up goes to a waiting repair first.
     if (pool_.repair_stranded.active(pool_.now)) return;
     // Only its targets limit a drain, so that as many as possible pull at once.
@@ -180,11 +185,12 @@ class Review {
   Pool& pool_;
   Heap& heap_;
   std::optional<Placer> placer_;
+  Undone undone_;
 };
 
 }  // namespace
 
-bool review_shards(Pool& pool, Heap& heap) {
+bool review_shards(Pool& pool, Heap& heap, Undone* undone) {
   // An owner that was out of sight may be back, and within reach of the servers alone.
   if (!may_be_handed_over(heap.record) && pool.catalog.owner_is_in_sight(heap) &&
       heap.owner_link == 0) {
@@ -202,6 +208,7 @@ bool review_shards(Pool& pool, Heap& heap) {
   for (ShardIndex index = 0; index < heap.record.shards.size(); ++index) {
     settled = review.visit(index) && settled;
   }
+  if (undone != nullptr) *undone = review.undone();
   return settled;
 }
 

@@ -97,8 +97,10 @@ std::uint64_t Server::credit_per_shard(HeapId heap) const {
 std::uint64_t Server::bytes_in(HeapId heap, protocol::ShardIndex shard) const {
   const protocol::HeapReport* report = report_on(heap);
   if (report == nullptr) return 0;
-  const auto found = std::ranges::find(report->shards, shard, &protocol::ShardUsage::shard);
-  return found == report->shards.end() ? 0 : found->bytes;
+  // Servers list them in order.
+  const auto found =
+      std::ranges::lower_bound(report->shards, shard, {}, &protocol::ShardUsage::shard);
+  return found == report->shards.end() || found->shard != shard ? 0 : found->bytes;
 }
 
 Server& Roster::join(LinkId link, const protocol::Join& join, Instant now) {
@@ -161,7 +163,8 @@ void Roster::heartbeat(Server& server, protocol::Heartbeat heartbeat, Instant no
     avoid(server, had_failed_flash ? "can read its flash again" : "cannot read its flash");
   }
   server.fills_by_shard = server.latest.fills;
-  std::ranges::stable_sort(server.fills_by_shard, {}, shard_named_in);
+  if (!std::ranges::is_sorted(server.fills_by_shard, {}, shard_named_in))
+    std::ranges::stable_sort(server.fills_by_shard, {}, shard_named_in);
   note_restart(server, now);
   if (!server.audible) server.audible_since = now;
   server.reported = server.audible = true;

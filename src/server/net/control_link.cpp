@@ -10,6 +10,7 @@
 
 #include "farheap/errors.hpp"
 #include "protocol/control.hpp"
+#include "protocol/heartbeat_lists.hpp"
 #include "server/disk/disk_probe.hpp"
 #include "server/net/time_slicer.hpp"
 
@@ -22,6 +23,9 @@ constexpr Duration kRedialPause = 200ms;
 constexpr Duration kStopLogInterval = 5s;
 // Long enough to gather a burst of events into one heartbeat.
 constexpr Duration kEarlyHeartbeatDelay = 5ms;
+// With thousands of fills, one ends every moment. Early heartbeats get a twentieth of the time.
+constexpr int kRestsForEachEarlyHeartbeat = 19;
+constexpr Duration kLongestRestFromEarlyHeartbeats = 2s;
 // A coordinator whose host has vanished may be back under its name, elsewhere.
 constexpr transport::StreamOptions kControlStreamOptions{.handshake_timeout = 5s,
                                                          .acknowledgement_timeout = 5s};
@@ -49,10 +53,7 @@ ControlLink::ControlLink(Holdings& holdings, const std::vector<transport::Addres
       archive_(holdings.archive()),
       reporter_(holdings, forwarded),
       heartbeat_(loop_, [this] { beat_on_time(); }),
-      early_heartbeat_(loop_, [this] {
-        early_wanted_ = false;
-        beat();
-      }) {
+      early_heartbeat_(loop_, [this] { beat_early(); }) {
   if (archive_ != nullptr) {
     if (const auto& roll = archive_->roll()) rolls_.offer(*roll);
   }
@@ -76,7 +77,10 @@ void ControlLink::tell(const protocol::ControlMessage& message) {
 
 void ControlLink::report_soon() {
   if (early_wanted_.exchange(true)) return;
-  loop_.post([this] { early_heartbeat_.start_after(kEarlyHeartbeatDelay); });
+  loop_.post([this] {
+    const Duration rest = beats_early_from_ - Clock::now();
+    early_heartbeat_.start_after(std::max(kEarlyHeartbeatDelay, rest));
+  });
 }
 
 void ControlLink::release_synced() {
@@ -201,7 +205,7 @@ void ControlLink::join(Link& link) {
   beat();
   send(link, protocol::encode_control(join_));
   if (const auto& roll = rolls_.held()) send(link, protocol::encode_control(*roll));
-  send(link, encode_heartbeat(reporter_.full_heartbeat()));
+  send(link, protocol::encode_control(with_peers(reporter_.full_heartbeat())));
   link.term = 0;
   link.joined = ever_joined_ = true;
   link.complained = link.pinged = false;
@@ -242,13 +246,26 @@ void ControlLink::ping(Link& link) {
   send(link, protocol::encode_control(protocol::OperatorCall{"ping", "{}"}));
 }
 
-std::string ControlLink::encode_heartbeat(protocol::Heartbeat beat) const {
+protocol::Heartbeat ControlLink::with_peers(protocol::Heartbeat beat) const {
   beat.unreached = peers_.unreached();
   beat.lacks_descriptors = peers_.lacks_descriptors();
-  return protocol::encode_control(std::move(beat));
+  return beat;
 }
 
-void ControlLink::beat() { broadcast(encode_heartbeat(reporter_.heartbeat(Clock::now()))); }
+std::string ControlLink::encode_heartbeat(Reporter::SplitHeartbeat beat) const {
+  return protocol::encode_with_lists(with_peers(std::move(beat.rest)), *beat.lists);
+}
+
+void ControlLink::beat() { broadcast(encode_heartbeat(reporter_.split_heartbeat(Clock::now()))); }
+
+void ControlLink::beat_early() {
+  early_wanted_ = false;
+  const Instant began = Clock::now();
+  beat();
+  const Instant now = Clock::now();
+  beats_early_from_ =
+      now + std::min(kRestsForEachEarlyHeartbeat * (now - began), kLongestRestFromEarlyHeartbeats);
+}
 
 void ControlLink::beat_on_time() {
   if (stop_ && stop_->give_up_failed_disk()) {
@@ -256,7 +273,7 @@ void ControlLink::beat_on_time() {
     for (Link& link : links_) lose(link, "the link starts again");
   }
   TimeSlicer give_way(slices_);
-  broadcast(encode_heartbeat(reporter_.heartbeat(Clock::now(), give_way)));
+  broadcast(encode_heartbeat(reporter_.split_heartbeat(Clock::now(), give_way)));
   if (const auto load = reporter_.load_report(Clock::now(), give_way)) {
     broadcast(protocol::encode_control(*load));
   }

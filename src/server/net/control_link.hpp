@@ -75,8 +75,10 @@ class ControlLink {
   void tell_key_news(Link& link);
   void check_life(Link& link);
   void ping(Link& link);
-  std::string encode_heartbeat(protocol::Heartbeat beat) const;
+  protocol::Heartbeat with_peers(protocol::Heartbeat beat) const;
+  std::string encode_heartbeat(Reporter::SplitHeartbeat beat) const;
   void beat();
+  void beat_early();
   void beat_on_time();
   void follow_stop_request();
   void broadcast(const std::string& frame);
@@ -89,6 +91,7 @@ class ControlLink {
   Archive* const archive_;
   Reporter reporter_;
   protocol::RollKeeper rolls_;
+  Instant beats_early_from_;
   bool ever_joined_ = false;
   std::string replaced_;  // Why this process must end, once it must.
   std::optional<StopRequest> stop_;

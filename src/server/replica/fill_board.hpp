@@ -100,8 +100,10 @@ class FillBoard {
   void add(std::shared_ptr<Fill> fill);
   void remove(const Fill& fill);
 
-  /// The longest waiting fill that `suits`, or null. Put it back, unless it is done.
-  std::shared_ptr<Fill> claim(absl::FunctionRef<bool(const Fill&)> suits);
+  /// The longest waiting fill that `suits`, of those whose next server it `may_ask`, or null. Put
+  /// it back, unless it is done.
+  std::shared_ptr<Fill> claim(absl::FunctionRef<bool(protocol::ServerId)> may_ask,
+                              absl::FunctionRef<bool(const Fill&)> suits);
   void put_back(std::shared_ptr<Fill> fill);
   /// Spares the waiting fills from a silent source each having to find that out.
   void mark_stalled(protocol::ServerId source);
@@ -114,11 +116,20 @@ class FillBoard {
  private:
   using Name = std::pair<protocol::HeapId, protocol::ShardIndex>;
 
+  struct Waiting {
+    std::uint64_t ticket = 0;
+    std::shared_ptr<Fill> fill;
+  };
+
+  void enqueue(std::shared_ptr<Fill> fill);
+
   mutable std::mutex mutex_;
   std::map<Name, std::shared_ptr<Fill>> fills_;
   /// What finished fills have put off. It outlasts later ones, which may not pull it again.
   std::map<Name, std::deque<Damage>> unmended_;
-  std::deque<std::shared_ptr<Fill>> waiting_;
+  /// By the server that each asks next, so that a silent one's fills are passed over together.
+  std::map<protocol::ServerId, std::deque<Waiting>> waiting_;
+  std::uint64_t last_ticket_ = 0;
   std::atomic<bool> any_{false};
 };
 

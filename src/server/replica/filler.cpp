@@ -187,10 +187,12 @@ bool Filler::pull_next() {
       (now_ < last_asked_ + rest_ && outputs_.is_busy_with_reads())) {
     return false;
   }
-  std::shared_ptr<Fill> fill = board_.claim([&](const Fill& waiting) {
+  const auto may_ask = [&](protocol::ServerId source) {
+    return pages_from(source) < kMaxPagesFromOneSource;
+  };
+  std::shared_ptr<Fill> fill = board_.claim(may_ask, [&](const Fill& waiting) {
     return waiting.not_before <= now_ &&
-           waiting.heap->shard(waiting.shard).standing() == Standing::kCurrent &&
-           pages_from(waiting.next_server()) < kMaxPagesFromOneSource;
+           waiting.heap->shard(waiting.shard).standing() == Standing::kCurrent;
   });
   if (!fill) return false;
   if (fill->only_mends && fill->damage.empty()) {

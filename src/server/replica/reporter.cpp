@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "protocol/heartbeat_lists.hpp"
+
 namespace farheap::server {
 namespace {
 
@@ -36,10 +38,31 @@ void visit_heaps(const Holdings& holdings, FunctionRef<void()> give_way,
 }  // namespace
 
 protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> give_way) {
+  protocol::Heartbeat beat = gather(now, give_way);
+  add_copies(beat);
+  return beat;
+}
+
+Reporter::SplitHeartbeat Reporter::split_heartbeat(Instant now, FunctionRef<void()> give_way) {
+  protocol::Heartbeat beat = gather(now, give_way);
+  if (!lists_ || beat.fills != listed_fills_ || beat.copies != listed_copies_) {
+    listed_fills_ = beat.fills;
+    listed_copies_ = beat.copies;
+    add_copies(beat);
+    give_way();
+    lists_ = std::make_shared<const std::string>(protocol::encode_lists(beat));
+  }
+  beat.fills.clear();
+  beat.copies.clear();
+  return {std::move(beat), lists_};
+}
+
+protocol::Heartbeat Reporter::gather(Instant now, FunctionRef<void()> give_way) {
   give_way();
   measure_load(now);
   drop_count_ = holdings_.ledger().drop_count();
   protocol::Heartbeat beat = totals();
+  idle_heaps_.begin_round();
   auto next = reported_.begin();
   visit_heaps(holdings_, give_way, [&](HeapCopy& heap) {
     const bool changed = heap.take_changed();
@@ -49,13 +72,16 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> give_wa
     Reported& last = next->second;
     if (heap.take_owner_activity()) last.last_active = now;
     const bool active = last.last_active && now - *last.last_active < kActiveFor;
-    if (!changed && active == last.report.owner_active && last.copies.empty()) return;
+    const bool are_copies_due =
+        !last.copies.empty() && (!last.are_only_idle || idle_heaps_.is_turn_of(heap.id()));
+    if (!changed && active == last.report.owner_active && !are_copies_due) return;
 
     give_way();
     protocol::HeapReport report = heap.report();
     report.owner_active = active;
     if (report != last.report) beat.heaps.push_back(report);
     if (report.shards.empty()) {
+      if (!last.copies.empty()) lists_.reset();
       next = reported_.erase(next);
     } else {
       last.report = std::move(report);
@@ -71,15 +97,21 @@ protocol::Heartbeat Reporter::heartbeat(Instant now, FunctionRef<void()> give_wa
 
 void Reporter::report_on_copies(const HeapCopy& heap, Reported& last,
                                 FunctionRef<void()> give_way) {
-  last.copies.clear();
+  protocol::CopyReports copies;
+  last.are_only_idle = true;
   last.kept_for_silent_bytes = 0;
   for (const protocol::ShardUsage& usage : last.report.shards) {
     give_way();
     ShardCopy& shard = heap.shard(usage.shard);
     if (!last.report.owner_active) last.kept_for_silent_bytes += shard.bytes_kept_for_owner();
     const protocol::CopyReport copy = report_on(shard);
-    if (copy != protocol::CopyReport{}) last.copies[{heap.id(), usage.shard}] = copy;
+    if (copy == protocol::CopyReport{}) continue;
+    copies.emplace_hint(copies.end(), protocol::ShardName{heap.id(), usage.shard}, copy);
+    if (copy != protocol::CopyReport{.idle_since = copy.idle_since}) last.are_only_idle = false;
   }
+  if (copies == last.copies) return;
+  last.copies = std::move(copies);
+  lists_.reset();
 }
 
 void Reporter::count_kept_for_silent() {
@@ -92,7 +124,19 @@ protocol::Heartbeat Reporter::full_heartbeat() const {
   protocol::Heartbeat beat = totals();
   for (const auto& [heap, last] : reported_) beat.heaps.push_back(last.report);
   add_standing(beat);
+  add_copies(beat);
   return beat;
+}
+
+void Reporter::add_copies(protocol::Heartbeat& beat) const {
+  for (const auto& [heap, last] : reported_) {
+    for (const auto& [name, copy] : last.copies) {
+      protocol::CopyReport& report = beat.copies.try_emplace(beat.copies.end(), name)->second;
+      report.idle_since = copy.idle_since;
+      report.is_out_of_room = copy.is_out_of_room;
+      report.rollback = copy.rollback;
+    }
+  }
 }
 
 void Reporter::add_standing(protocol::Heartbeat& beat) const {
@@ -102,14 +146,6 @@ void Reporter::add_standing(protocol::Heartbeat& beat) const {
     beat.copies[name].is_unchecked = doubt.is_unchecked;
     beat.copies[name].is_behind = doubt.is_behind;
     beat.copies[name].missing = doubt.missing;
-  }
-  for (const auto& [heap, last] : reported_) {
-    for (const auto& [name, copy] : last.copies) {
-      protocol::CopyReport& report = beat.copies[name];
-      report.idle_since = copy.idle_since;
-      report.is_out_of_room = copy.is_out_of_room;
-      report.rollback = copy.rollback;
-    }
   }
   beat.is_short_of_tombstone_room = !holdings_.ledger().has_ample_room_for_tombstones();
   beat.drop_count = drop_count_;
