@@ -19,7 +19,10 @@ The seed runs as before until the `forget`. The ousted copy's span then grows, a
 |---|---|
 | Excuse the seal in the checker | It would have hidden this bug. |
 | The old disk's new life vouches for itself | Not built. It cannot know what an earlier life was sent. |
-| Count every member that has ended, forgotten or not | Not built. It is as sound, and would outlast a change of leader, but alters records after common power cuts. |
+| Count every member that has ended, forgotten or not | Not built at first. It is as sound, and would outlast a change of leader, but alters records after common power cuts. |
 | Count those that have ended and are forgotten | Chosen. |
 
 **What is left.** Only that leader knows what it has sent, so the heap is still sealed if another leads by the time of the `forget`, or if `accept-loss` is run without one.
+
+Counting every member that has ended was built later, by dropping `given_up()` from `Catalog::stalled_since`. The coordinator's and the simulator's tests passed, and so did 2,000 seeds with disks. With the leader restarted before the `forget`, the test above then sealed nothing, but the shard was not healthy 20 s later. That was not traced, so the change is left out.
+It would not mend the [other needless seal](../../tests/sim/hazards/needless_seal_test.cpp). There every node that is left has the same bytes as in the run that did lose a write.
