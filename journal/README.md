@@ -218,6 +218,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | Which writes may a new owner save again? | [writes-in-view](writes-in-view.md) |
 | What can an operator's word make safe? | [operators-word](operators-word.md) |
 | What may a forced recovery infer? | [one-history](one-history.md) |
+| What should a repair cost while it can only wait? | [cost-of-waiting-repairs](cost-of-waiting-repairs.md) |
 | When may a last copy be emptied? | [last-copies](last-copies.md) |
 
 ## Backups and releases
