@@ -67,3 +67,39 @@ Each verdict is against the manual of 0.7.0. Files that only gained tests, asser
 | The README's known issues | A server that the leader did not know of, and a version's number, link to `sleepers_test.cpp`. | That has only the test of a limit. Neither has a test that is expected to fail. |
 | The changelog | "A value that cannot be read reaches no checkpoint." | It leaves out the checkpoint that goes without it, above. |
 | Limits | Only links | No bug has become a limit there. |
+
+## From 97a46315 on
+
+Another second, model-run reader, which wrote none of these changes, read every test, checker and benchmark that changed or went after 97a46315. It ran only what a row says.
+
+It also read the rows above that say **Mended**, which their author's changes had left unread, and found each as it says. Three rows above have since changed: the two `LastCopysCheck` bugs and the fencing of a silent owner are fixed.
+`ForgottenWitnesses.TheHeapWaitsForItsLaterServers*` still expects a fence, which is right, since its owner has no lifeline.
+
+### Weaker
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LostSettings.*` | Sanitized builds had 12 shards in place of 64. | A smaller workload for a fault test that had failed. It was taken back, and [the pool was made faster](cost-of-waiting-repairs.md). The fixture is as it was. |
+| `Rollback.OfARecordThatOnlyTheOwnerHas*`, now three cases | The owner goes on if every server is heard. The fence is checked where one is missed. | The old test asked for a loss, and the first case is 0.7.0's again. But the third no longer required that the lost epoch be reached, so its check of each frame could have been empty. **Mended,** and run. |
+| Every `Bench.*` | The warm-up ends after 3 s. | Slow builds check fewer accesses before the run. Each run with a fault has its data, rate, length and fault as before, and so has the last check of every key. The load has already filled local memory, so those runs still miss. Without the flag no benchmark changes, and with it `main-job` is not `full_size`. |
+| `Bench.Features`, now three tests | Repeats scale with `--scale`. | All five groups still run, on every object, a hundredth as often. It has no fault. At the default scale the benchmark is the same. |
+
+### The old test was wrong, or the new one is as strict
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's "the heap stayed frozen" | A heap that waits for an owner which ended unseen is released by the operator. | The old check was wrong: no node can tell that owner from a silent one, whose heap may not be taken. The new one is stricter. It goes by the simulator's own list of living owners, allows no seal, and keeps the whole audit. A release that nobody asked for is a new violation. |
+| `SilentThroughARecovery.KnownBug*` | Ordinary tests | Stricter. What is still open has its own expected failure. |
+| The chaos tests' last audits | They overlap. | As strict. Each has its own heap, process and limit, all faults have ended, and they share only `Report::add`, which locks. |
+| `Chaos.Catches.*` | Two episodes run at once. | As strict. The same seeds run, and two of five must expose the bug. |
+| `hot-server --moves` | Without `--rebalance`, heaps prefer each server in turn. | It changes the benchmark: the split is even, as its description says, where it was a matter of chance. Its figures before and after cannot be compared. No page of the manual has one. |
+| `sleeping-tasks`, which is new | Each thread has arrivals of its own. | An easier job than its first form, at the same total rate. No older companion's arrivals changed. |
+| `Bench.FullPool` | Its last check is batched. | As strict. Every key is compared, after the timed work. |
+| `PlainPointersTest.SoItDoesBesideManyMovesOfOwningFields` | The free is set aside before the moves. | The old test needed the moves to end within 10 s. The moves' barrier must still leave the free unsaved. |
+| `ServingTest.GivesEachRoots*` | It no longer waits for its prefetches. | Stricter |
+| `KnownBug` tests of `ServingTest`, `LastFlush`, `LossyExport`, `UnreadValue`, `PublishedOnAnOldDisk` and `LastCopysCheck` | They require the right answer. | Stricter. `judge_last_copy` now pulls the substitute's tail, as a server does, and the tests that expect a refusal still get one. |
+| `UnreadValue.ThatNobodyEverGives*` | The disk fails its reads too. | Its premise needs that now. The old fault is in `ThatNoOtherCopyGivesIsReadFromTheLog`. |
+| Five folders of `tests/known_bugs` | Ordinary tests replace them. | As strict. Those of frees are smaller than the scripts were, on a smaller budget, and what is left has two `KnownBug` tests. |
+| `LoadMeter.FewMisses*`, two `ServerDeal` tests | A fixture, and a new name | As strict. The values are the same. |
+| `Release06Frames.*`, `OldLeader.*`, `OldServers.*`, `Simulator.Translates*`, and single tests of a peer of 0.6 | Deleted | They were of deleted code. The bytes of a stored allowance are now in `AllowanceOnDisk`. The simulator still runs those modes with no translator, and `RefusedClose` still has an owner with no lifeline. |
+| `tests/upgrade/in-steps` and `published` | 0.6 is refused, and the old standby is of 0.7. | As strict. CI runs neither, so it tests only the accepting end's refusal of an old peer. |

@@ -67,7 +67,7 @@ TEST_F(ForgottenWitnesses, TheHeapWaitsForItsLaterServersThoughTheyAreForgottenT
   run_for(2s);
   EXPECT_THAT(take_over().message, ::testing::HasSubstr("accept-loss"));
   set_state({3, 4}, ModelServer::State::kRunning);
-  // The last owner is silent, so the thaw fences it.
+  // The last owner is silent and has no lifeline, so the thaw fences it.
   EXPECT_EQ(take_over().record.value().owner_epoch, 4U);
   EXPECT_EQ(members(heap), (std::set<ServerId>{3, 4}));
 }

@@ -245,6 +245,7 @@ TEST_F(RollbackOfARecordThatOnlyTheOwnerHas, FencesItBeforeItsEpochIsUsedAgainIf
     sim.call("pool.recover", R"({"force": true})");
     world.run_for(500ms);
   }
+  ASSERT_GE(sim.record().epoch, lost.epoch);
   EXPECT_EQ(await(owner->write({{0, 100}})), Outcome::kFenced);
   sim.network.after_each_frame({});
   reopen();
