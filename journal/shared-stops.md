@@ -5,8 +5,8 @@
 The main job was to hold 14 M/s on AMD's family 25, with a p99 of 120 µs at 12 M/s. [The table](where-the-time-goes.md) blamed most late queries on one keeper's long step, or on a wait for its turn.
 So we built designs in which a query needs fewer cores, or goes round a slow one.
 
-**Both targets are missed, and all but one of those designs lost.** The machine stops all of its cores at the same moment, so there is no core to go to. Even at 2 M/s the p99 is 112 to 118 µs.
-Two small changes were kept. One halves what a long stall of one thread costs, and the other takes about 1 µs off a query.
+**The p99 is missed, 14 M/s is not shown to hold, and all but one of those designs lost.** The machine stops all of its cores at the same moment, so there is no core to go to. Even at 2 M/s the p99 is 112 to 118 µs.
+Two small changes were kept. One takes three fifths off what a long stall of one thread costs, and the other takes about 1 µs off a query.
 
 Figures are from idle Zen 3 virtual machines, a new one for each series. [Method](#method) has the commands.
 
@@ -41,8 +41,8 @@ The job's cores get at most three other interrupts a second. We had suspected th
 |---|---|---|---|
 | 2 M/s, three calm machines | 39, 40, 43 | 112, 112, 118 | 72 to 75 |
 | 6 M/s; 9 M/s | 57; 65 | 153; 170 | 96; 105 |
-| 12 M/s, the three calmest runs | 60, 61, 65 | 165, 168, 174 | 105 to 109 |
-| 14 M/s, the calmest | 72 | 191 | 119 |
+| 12 M/s, the laboratory's three calmest runs | 60, 61, 65 | 165, 168, 174 | 105 to 109 |
+| 14 M/s, its calmest | 72 | 191 | 119 |
 
 So a p99 of 120 µs at 12 M/s would take the median of 2 M/s, and no backlog after a stop.
 
@@ -104,18 +104,19 @@ So the one keeper that ends most late queries probably has a slow core, and not 
 
 While a keeper was late, each sender ran its visits itself, and sent further requests for their misses. Now they go to the keepers whose servers have the other copies, and join requests that are sent anyway.
 
-One thread in turn was stopped in each 8 ms, on a slow host.
+One thread in turn was stopped in each 8 ms. These are three runs of the code that was kept, at 10, 12 and 12 M/s.
 
-| The stop | Before: mean over no stop; p90 | With stand-ins |
-|---|---|---|
-| None | 0; 155 | Mean −0.6, +0.2, +0.2 in other runs |
-| 150 µs | +5.0; 175 | +3.6; 165 |
-| 300 µs | +4.5; 171 | +5.3; 175 |
-| **2 ms** | **+27.8; 296** | **+16.7; 222** |
+| The stop | Mean over no stop: before | With stand-ins | p90: before | With stand-ins |
+|---|---|---|---|---|
+| None | 0 | +0.3, at 13 M/s | 102, 122, 95 | |
+| 600 µs | +5.6, +6.7, +5.5 | +2.8, +3.3, +3.3 | 122, 147, 114 | 111, 134, 106 |
+| 2 ms | +13.3, +21.1, +13.7 | +5.1, +8.1, +5.6 | 143, 196, 135 | 118, 147, 111 |
+
+A first form, on a slow host, took 2 ms from +27.8 to +16.7. It gained nothing at 150 or 300 µs, since a keeper is not late until 120 have passed. These varied that form:
 
 | Variant | | |
 |---|---|---|
-| Visits that are taken back stay with their sender, as before | The same mean at 2 ms: +16.8; 217 | Kept, as the simpler |
+| Visits that are taken back stay with their sender, as before | +16.8 at 2 ms, against +16.7 if they go to the stand-in | Kept, as the simpler |
 | A keeper is late after 70 µs, with a look each 16 | Mean +3.7, tail +22 | Four times as many visits are taken back. |
 | A visit follows its key's earlier one to the old keeper, and does not wait in line | Mean +2.7, +0.2 | Dropped |
 
@@ -125,7 +126,7 @@ With more than a quarter of the keepers away, each sender still serves itself, s
 
 | Change | Mean | Tail | |
 |---|---|---|---|
-| **A turn that has taken a reply runs its visits before it sends** | Between 0 and −1.9 in eleven runs at 12 to 14 M/s, and −0.9 on average | −5 on average | Kept |
+| **A turn that has taken a reply runs its visits before it sends** | Between 0 and −1.9 in eleven runs at 12 to 14 M/s, and −0.9 on average | −5 on average | Kept. Its last form gave −1.7 and −9 at 13 M/s, and +0.6% flat out. |
 | Only an idle turn sends, unless misses have just started | −0.6, −0.7 | −5, −8 | Less than that |
 | A request also goes at ten reads | −2.1, −1.6, −1.3, and with the first row −1.0, −1.3, +0.4 | −9, −9, −7; +1, −3, +8 | Dropped. The number suits only this job. |
 | It goes by its reads' count times their wait | −1.2 to +0.4 | | Dropped |
@@ -136,8 +137,31 @@ With more than a quarter of the keepers away, each sender still serves itself, s
 | No second exchange in a long turn | +0.7, +1.2 | +10, +12 | Dropped |
 | Upkeep only just after a send; only by keepers of nearly full weight | −0.9 to −2.6; −0.9 to −3.6 | | Dropped. They only left upkeep to the next slot. |
 | A look at the roster each 64 µs | −0.4 to +0.6 | | Dropped |
+| Loading ahead: outcomes sooner; free fetches; buckets into the second cache; buckets before a reply is taken | −1.1 to +0.6 | | Dropped |
 
 The upkeep rows give a rate of exchange: **each 1% of the query threads' time that goes to upkeep adds 1.2 µs to a query.** At 14 M/s that share is 4 to 6%.
+
+## Before and after
+
+Both changes against their parent, in turn on one calm machine, for 7 s a rate. The order was always the same, and no answer was wrong.
+
+| p99 in µs (bad seconds) | Before | After |
+|---|---|---|
+| 12 M/s | 177 (0), 178 (0), 150 (0) | 164 (0), 184 (1), 165 (0) |
+| 14 M/s | 269 (6), 222 (5), 160 (0) | 179 (0), 191 (1), 168 (0) |
+| `stalled-pipelines@12e6` | 193 (2), 179 (1), 150 (0) | 174 (0), 194 (3), 154 (0) |
+
+**These show no gain.** Runs differ by far more than the changes can give, so the better row for 14 M/s is mostly luck. No run of 60 s was made.
+
+Switched within one run each, the companions' means moved as follows.
+
+| | Replies first | Stand-ins | Standard error |
+|---|---|---|---|
+| `event-loops@2e6` | +0.1 | 0.0 | 0.3 |
+| `2e6 --cores 2` | +0.1 | They need four keepers | 0.5 |
+| `flat@6e6` | +1.8 | +3.6 | 1.8 |
+
+The last run fell behind in a quarter of its blocks, and was not repeated. So a small cost to `flat` is not ruled out.
 
 ## The first seconds
 
@@ -151,7 +175,7 @@ Far worse starts came too, with medians of 103 to 147 µs. But those were as com
 - **A p99 of 120 µs at 12 M/s:** the shared stops, as above.
 - **Holding a rate in three runs of three:** the host. One binary, on one machine, had a median of 60 µs and no bad second in 16. In the next run, half a minute later, it had 87 µs, and all 7 were bad.
   No time was stolen in either. In the second, turns were twice as long, and differed by half between cores. Busy sibling threads would explain that, but the guest cannot see them.
-- **14 M/s on a calm host:** its p99 was 187 to 191 µs in the calmest run, so some seconds pass 200. It takes less CPU for an access, and first of all no upkeep on query threads.
+- **14 M/s on a calm host:** its p99 is 160 to 191 µs in the calmest runs, so a slightly slower second passes 200. It takes less CPU for an access, and first of all no upkeep on query threads.
 
 ## Wrong guesses
 
@@ -166,12 +190,12 @@ Far worse starts came too, with medians of 103 to 147 µs. But those were as com
 ```sh
 ./lab-build.sh                               # in a checkout of the first; it deletes the other scenarios
 export CPUS=8-31
-./lab.sh "- l1h512 n6 d2 x1" 12e6 20         # each word is a variant, and each letter a knob
+./lab.sh "- l1h512 n6 D1 X1" 12e6 20         # each word is a variant, and each letter a knob
 LAB_MARK=1 ./lab.sh - 2e6,12e6 4             # the long steps
 LAB_SECONDS=1 ./lab.sh - 12e6 12             # each keeper, and each second
-LAB_STALLS=1 ./lab.sh "S2000 S2000d1 -" 12e6 12
+LAB_STALLS=1 ./lab.sh "S2000 S2000D1 -" 12e6 12
 g++ -std=c++20 -O2 lab_stops.cpp -o lab-stops && ./lab-stops 8 16
 ```
 
-Variants take turns in slots of 8 ms, in a random order within each block, and are compared within blocks. A block in which some slot fell far behind is left out, which was up to a fifth of them, and usually 1 to 5%.
+Variants take turns in slots of 8 ms, in a random order within each block, and are compared within blocks. A block in which some slot fell far behind is left out, which was up to a quarter of them, and usually 1 to 5%.
 So the p99 of a variant is lower than that of its whole run. Every answer was checked, but not every key at the end.
