@@ -9,6 +9,26 @@
 #include "support/small_heap.hpp"
 
 namespace farheap::testing::migrated_pointers {
+
+/// The stored layout does not show its field.
+template <class Field>
+class Private {
+ public:
+  Private() = default;
+  explicit Private(Field field) : field_(std::move(field)) {}
+  Field& field() { return field_; }
+  void for_each_owned(auto visit) const { visit(field_); }
+
+ private:
+  Field field_;
+};
+
+}  // namespace farheap::testing::migrated_pointers
+
+template <class Field>
+struct farheap::Codec<farheap::testing::migrated_pointers::Private<Field>> : AsBytes {};
+
+namespace farheap::testing::migrated_pointers {
 namespace {
 
 struct OldDocument {
@@ -102,6 +122,53 @@ TEST_F(MigratedPointersTest, SoForTheObjectsThatARootOwns) {
       heap(), "unique", make_unique<OldDocument>(heap(), text(), 0));
   expect_owned_documents_to_stay_whole<SharedField<OldDocument>>(
       heap(), "shared", make_shared<OldDocument>(heap(), text(), 0));
+}
+
+/// `text_of` gives the text's field in the object that `document_of` finds in the root's value.
+template <class Value>
+void expect_text_to_be_copied_and_not_taken(Heap& heap, Value value, auto document_of,
+                                            auto text_of) {
+  using Before = HashMap<int, Value>;
+  using After = HashMap<int, Entry<UniqueField<int>>>;
+  heap.root<Before>("private").put(1, std::move(value));
+  const auto convert = [&](Before& old, After& fresh) {
+    Value entry = *old.get(1);
+    const auto document = document_of(entry);
+    const auto take = [&](auto& stored) { return text_of(stored).exchange(nullptr); };
+    EXPECT_THROW(document.update(take), UsageError);
+    auto copy = document.load();
+    fresh.put(1, {text_of(copy)});
+  };
+  migrate_root<Before, After>(heap, "private", 1, convert);
+  heap.flush();
+  EXPECT_EQ(heap.root<After>("private").get(1)->document.load(), 7);
+}
+
+using PrivateText = Private<UniqueField<int>>;
+
+TEST_F(MigratedPointersTest, SoForAnOwnedClassWithPrivateFields) {
+  expect_text_to_be_copied_and_not_taken(
+      heap(),
+      Entry<UniqueField<PrivateText>>{
+          make_unique<PrivateText>(heap(), make_unique<int>(heap(), 7))},
+      [](auto& entry) { return entry.document.get(); },
+      [](PrivateText& document) -> auto& { return document.field(); });
+}
+
+TEST_F(MigratedPointersTest, SoForSuchAClassBehindAPointer) {
+  expect_text_to_be_copied_and_not_taken(
+      heap(), heap().make<PrivateText>(make_unique<int>(heap(), 7)),
+      [](auto& pointer) { return pointer; },
+      [](PrivateText& document) -> auto& { return document.field(); });
+}
+
+TEST_F(MigratedPointersTest, SoForARootOfSuchAClass) {
+  expect_text_to_be_copied_and_not_taken(
+      heap(),
+      Private<UniqueField<OldDocument>>(
+          make_unique<OldDocument>(heap(), make_unique<int>(heap(), 7), 0)),
+      [](auto& entry) { return entry.field().get(); },
+      [](OldDocument& document) -> auto& { return document.text; });
 }
 
 }  // namespace

@@ -119,10 +119,14 @@ bool is_owning_field(const Layout::Type& type) {
   return type.kind == Layout::Kind::kFarPointer && type.name != "Ptr";
 }
 
+// Such as a class with private fields.
+bool may_hold_anything(const Layout::Type& type) {
+  return type.kind == Layout::Kind::kOpaque && !is_wholly_standard(type.name);
+}
+
 bool may_be_plain_pointer(const Layout::Type& type) {
   return (type.kind == Layout::Kind::kFarPointer && type.name == "Ptr") ||
-         (type.kind == Layout::Kind::kOpaque && !is_wholly_standard(type.name)) ||
-         type.name == typeid(ObjectId).name();
+         may_hold_anything(type) || type.name == typeid(ObjectId).name();
 }
 
 }  // namespace
@@ -186,6 +190,7 @@ bool Layout::has_owning_fields() const { return holds(0, &is_owning_field); }
 
 bool Layout::points_to_owners() const {
   return std::ranges::any_of(types_, [this](const Type& type) {
+    if (may_hold_anything(type) || type.kind == Kind::kIncomplete) return true;
     return type.kind == Kind::kFarPointer &&
            std::ranges::any_of(type.parts,
                                [this](const Part& to) { return holds(to.type, &is_owning_field); });

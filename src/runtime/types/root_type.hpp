@@ -31,7 +31,7 @@ struct RootType {
   bool has_programs_types() const;
   /// Whether it may reach a pointer that owns nothing, and so may lead into any heap unannounced.
   std::optional<PlainPointers> plain_pointers() const;
-  /// Whether any far pointer that it reaches leads to an object with owning fields.
+  /// Whether any far pointer that it reaches may lead to an object with owning fields.
   bool points_to_owners() const;
 
   bool is_object = false;
