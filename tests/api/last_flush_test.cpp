@@ -395,6 +395,22 @@ const VictimRole kStaysInAPop("stays-in-a-pop", [](Progress& progress, std::uint
   std::exit(0);  // NOLINT(concurrency-mt-unsafe)
 });
 
+const VictimRole kEndsBesideAPop("ends-beside-a-pop", [](Progress& progress, std::uint64_t) {
+  static auto& heap = *new std::optional(Heap::open("last", {.timeout = 3s}));
+  auto stuck = heap->root<Queue<int>>("stuck");
+  stuck.push_back(1);
+  Receipts receipts(*heap);
+  static std::atomic<bool> is_stuck = false;
+  std::optional<PauseAction> stay(std::in_place, "sequence.popping",
+                                  [] { is_stuck = true, sleep_for(1h); });
+  std::thread([&] { stuck.pop_front(); }).detach();
+  wait_until([] { return is_stuck.load(); });
+  stay.reset();
+  for (int i = 0; i < 10; ++i) receipts.add(progress.started);
+  heap.reset();
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+});
+
 struct Errand {
   int serial = 0;
   UniqueField<int> payload;
@@ -493,6 +509,11 @@ TEST_F(LastFlush, KnownBugOfAnExitSavesOnlyOtherSequencesEndsBesideAStuckPop) {
   ASSERT_EQ(Victim(kStaysInAPop, 0).wait(), EX_IOERR);
   // A known bug: journal/bugs/exit-beside-a-stuck-call-loses-the-ends-of-sequences.md.
   EXPECT_TRUE(Heap::open("last").root<Queue<int>>("stuck").empty());
+  EXPECT_EQ(Receipts::count_saved(), 10U);
+}
+
+TEST_F(LastFlush, OfADestructorDoesNotWaitForAStuckPopToEnd) {
+  ASSERT_EQ(Victim(kEndsBesideAPop, 0).wait(), EX_IOERR);
   EXPECT_EQ(Receipts::count_saved(), 10U);
 }
 

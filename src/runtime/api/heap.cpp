@@ -180,17 +180,27 @@ bool stays_in_update(CoreHeap& heap) {
   return true;
 }
 
+// To end the heap would wait for the flush, and that for any call which holds it up.
+QuietSave after_failed_flush(CoreHeap& heap, runtime::FlushOutcome outcome) {
+  if (outcome != runtime::FlushOutcome::kHeldUp) return QuietSave::kFailed;
+  runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
+  const Instant deadline = Clock::now() + runtime::kTimeToDrainAtExit;
+  return gate.drain([&] { return Clock::now() >= deadline; }) ? QuietSave::kFailed
+                                                              : QuietSave::kStillInUse;
+}
+
 // The same where nobody could catch an error. It flushes first, since the gate may never drain.
 QuietSave save_and_seal_quietly(CoreHeap& heap) {
   if (stays_in_update(heap)) return QuietSave::kStillInUse;
-  if (!runtime::flush_or_report(heap)) return QuietSave::kFailed;
+  if (const auto first = runtime::flush_or_report(heap); first != runtime::FlushOutcome::kSaved)
+    return after_failed_flush(heap, first);
   const Duration patience =
       runtime::AbandonedPins::is_exiting() ? runtime::kTimeToDrainAtExit : heap.timeout();
   runtime::ShutGate gate(heap.gate(), HeapGate::Keeper::kClose);
   do {
     const Instant deadline = Clock::now() + patience;
     if (!gate.drain([&] { return Clock::now() >= deadline; })) return QuietSave::kStillInUse;
-    if (!runtime::flush_or_report(heap)) return QuietSave::kFailed;
+    if (runtime::flush_or_report(heap) != runtime::FlushOutcome::kSaved) return QuietSave::kFailed;
   } while (!gate.try_seal());
   return QuietSave::kSealed;
 }

@@ -110,7 +110,7 @@ void return_unused_credit(const OpenHeaps& heaps) {
 }
 
 bool save_at_exit(CoreHeap& heap) {
-  if (!flush_or_report(heap)) return false;
+  if (flush_or_report(heap) != FlushOutcome::kSaved) return false;
   save_pending_frees(heap);
   return true;
 }
@@ -239,7 +239,7 @@ bool settle_before_exit() {
 
 void note_dropped_errors() { has_dropped_errors = true; }
 
-bool flush_or_report(CoreHeap& heap) noexcept {
+FlushOutcome flush_or_report(CoreHeap& heap) noexcept {
   const ErrorsUnheard by_the_program;
   constexpr const char* kWentToLostShard = "some went to a shard that has lost every copy";
   const bool heard = !has_dropped_errors && heap.has_told_of_loss();
@@ -249,11 +249,11 @@ bool flush_or_report(CoreHeap& heap) noexcept {
     if (waits_for_unfinished_write(heap)) {
       heap.barrier().flush({Flush::Scope::kUnguarded});
       report_loss(heap, "the program exited while it was changing an object under a write guard");
-      return false;
+      return FlushOutcome::kFailed;
     }
     await_clears(heap);
     heap.flush();
-    return true;
+    return FlushOutcome::kSaved;
   } catch (const HandedOver&) {
     if (heap.has_untold_losses()) report_loss(heap, kWentToLostShard);
   } catch (const Fenced&) {
@@ -269,12 +269,13 @@ bool flush_or_report(CoreHeap& heap) noexcept {
                             ? "the pool did not save them in time"
                             : "another thread or its task stayed in the midst of a write");
     }
+    if (!is_pool_at_fault) return FlushOutcome::kHeldUp;
   } catch (const DataLost&) {
     if (!heard) report_loss(heap, kWentToLostShard);
   } catch (const std::exception& error) {
     if (!heard && !heap.is_closed()) report_loss(heap, error.what());
   }
-  return false;
+  return FlushOutcome::kFailed;
 }
 
 }  // namespace farheap::runtime

@@ -4,6 +4,7 @@
 // cannot end in success if writes were lost that it never heard of.
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <vector>
 
@@ -25,8 +26,11 @@ bool settle_before_exit();
 /// error that was thrown does not excuse a last flush from reporting a loss.
 void note_dropped_errors();
 
+/// `kHeldUp` is a timeout that was not the pool's fault.
+enum class FlushOutcome : std::uint8_t { kSaved, kFailed, kHeldUp };
+
 /// Flushes a heap for the last time, where no caller could catch an exception. If that loses writes
 /// that the program has not heard of, it says so on standard error, and fails the process's exit.
-bool flush_or_report(CoreHeap& heap) noexcept;
+FlushOutcome flush_or_report(CoreHeap& heap) noexcept;
 
 }  // namespace farheap::runtime
