@@ -102,6 +102,14 @@ TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotHoldUpTheLogForGood) {
   EXPECT_TRUE(has_checkpoint());
 }
 
+TEST_F(UnreadValue, KnownBugIsNotSearchedForThoughWritesWait) {
+  break_drive();
+  for (int second = 0; second < 20; ++second) write_to_other_shard(64 * kKiB);
+  // A known bug: journal/bugs/bad-flash-pages-of-last-copies-stop-other-heaps-saves.md.
+  EXPECT_TRUE(server->archive->log().is_backlogged());
+  EXPECT_FALSE(has_checkpoint());
+}
+
 TEST_F(UnreadValue, ThatNoOtherCopyGivesIsReadFromTheLog) {
   break_drive();
   await_checkpoint_in_a_long_log();
