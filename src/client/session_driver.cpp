@@ -141,10 +141,6 @@ std::uint64_t SessionDriver::received_bytes(LinkId link) const {
   return found != links_.end() ? found->second.connection->received_bytes() : 0;
 }
 
-Release SessionDriver::peer_release(LinkId link) const {
-  return links_.at(link).connection->peer_release();
-}
-
 void SessionDriver::hang_up(LinkId link) { links_.erase(link); }
 
 void SessionDriver::publish(const RouteTable& table) {

@@ -47,7 +47,6 @@ class SessionDriver final : public SessionIo, public std::enable_shared_from_thi
   void dial_lifeline(LinkId link, const std::string& address) override;
   void send(LinkId link, std::span<const transport::SharedBytes> parts) override;
   std::uint64_t received_bytes(LinkId link) const override;
-  Release peer_release(LinkId link) const override;
   Upload upload(LinkId link) const override;
   void hang_up(LinkId link) override;
   void publish(const RouteTable& table) override;

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "base/release.hpp"
 #include "client/read_routes.hpp"
 #include "protocol/data_messages.hpp"
 #include "transport/shared_bytes.hpp"
@@ -60,8 +59,6 @@ class SessionIo {
   /// Any count that rises as bytes arrive, within a frame too.
   virtual std::uint64_t received_bytes(LinkId link) const = 0;
   virtual Upload upload(LinkId /*link*/) const { return {}; }
-  /// Once the peer has answered.
-  virtual Release peer_release(LinkId /*link*/) const { return kThisRelease; }
   /// No event follows for this link.
   virtual void hang_up(LinkId link) = 0;
   virtual void publish(const RouteTable& routes) = 0;
