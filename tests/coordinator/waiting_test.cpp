@@ -90,6 +90,14 @@ TEST_F(WaitingHeaps, FindRoomThatTurnsUpUnannounced) {
   EXPECT_EQ(heaps_on(3), kHeaps);
 }
 
+TEST_F(WaitingHeaps, AreReviewedInEachSweepWhileRoomIsClearedForThem) {
+  pool.clearing_until = now + 1min;
+  EXPECT_EQ(run_for(1s), 4 * kHeaps);
+  pool.clearing_until = {};
+  run_for(4s);
+  EXPECT_EQ(run_for(4s), kHeaps);
+}
+
 TEST_F(WaitingHeaps, AreReviewedInEachSweepWhileAServerIsAwaited) {
   roster.at(1).awaited_until = now + 1min;
   EXPECT_EQ(run_for(1s), 4 * kHeaps);

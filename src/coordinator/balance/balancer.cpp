@@ -93,7 +93,7 @@ void Balancer::tick() {
   due_at_ = pool_.now + kBalanceInterval;
   if (pool_.stranded.within(2 * kBalanceInterval, pool_.now)) {
     make_room_for_repair();
-    if (pool_.now < clearing_until_) return;
+    if (pool_.now < pool_.clearing_until) return;
   }
   if (pool_.policy.rebalance) widener_.tick();
   survey();
@@ -143,14 +143,15 @@ void Balancer::even_out() {
 // too small to rebalance is then what stops the repair.
 void Balancer::make_room_for_repair() {
   // Room that is being cleared makes the pool uneven, and must last until the repair has taken it.
-  if (pool_.now < clearing_until_ && !is_steady()) return;
-  clearing_until_ = {};
+  if (pool_.now < pool_.clearing_until && !is_steady()) return;
+  pool_.clearing_until = {};
   survey();
   for (Server* source : std::views::reverse(ranked_)) {
     if (fullness(*source) > PoolFullness::kLeastCrowded && source->assigned.outgoing_bytes == 0)
       unload(*source, true);
   }
-  if (is_steady() && clear_room_for_a_repair(pool_)) clearing_until_ = pool_.now + kLongestClearing;
+  if (is_steady() && clear_room_for_a_repair(pool_))
+    pool_.clearing_until = pool_.now + kLongestClearing;
 }
 
 bool Balancer::is_steady() {

@@ -51,7 +51,6 @@ class Balancer {
   Gatherer gatherer_{pool_};
   Widener widener_{pool_};
   Instant due_at_;
-  Instant clearing_until_;
   std::map<ServerId, Streak> overloaded_;
   /// From the last survey. The servers that take shards, emptiest first.
   std::vector<Server*> ranked_;

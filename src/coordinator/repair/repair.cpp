@@ -329,7 +329,10 @@ void Repairer::sweep() {
                             pool_.now - wait->second.since >= kOnlyWaitsAfter &&
                             wait->second.epoch == heap->record.epoch &&
                             !needs_each_sweep(*heap, pool_.now);
-    if (!only_waits || waiting_heaps_.is_turn_of(id)) {
+    // Room that has been cleared is evened out again unless it is taken at once.
+    const bool may_get_room =
+        only_waits && wait->second.undone.is_stranded && pool_.now < pool_.clearing_until;
+    if (!only_waits || may_get_room || waiting_heaps_.is_turn_of(id)) {
       due_.insert(id);
       continue;
     }

@@ -102,6 +102,8 @@ struct Pool {
   Streak stranded;
   /// The same for a member that is down, alone.
   Streak repair_stranded;
+  /// Until then, the balancer may be clearing room for such a shard.
+  Instant clearing_until;
   /// The bytes that servers are about to drop of each heap's, as moves and repairs end.
   std::map<ServerId, std::map<HeapId, std::uint64_t>> dropping;
 
