@@ -8,6 +8,6 @@
 
 **Fix.** A stranded heap takes no turns while room is being cleared.
 
-**Test.** `WaitingHeaps.AreReviewedInEachSweepWhileRoomIsClearedForThem`, which fails without the fix.
+**Test.** `WaitingHeaps.AreReviewedInEachSweepWhileRoomIsClearedForThem`, which fails without the fix. The script held twice on the fixed build, with a repair of 2 s.
 
 **Cost.** For up to a minute from the start of each clearing, stranded heaps cost the leader what they did before there were turns.
