@@ -70,7 +70,7 @@ Each verdict is against the manual of 0.7.0. Files that only gained tests, asser
 
 ## From 97a46315 on
 
-Another second, model-run reader, which wrote none of these changes, read every test, checker and benchmark that changed or went after 97a46315, up to 9be3efe5. It ran only what a row says.
+Another second, model-run reader, which wrote none of these changes, read every test, checker and benchmark that changed or went after 97a46315, up to 3d4b0ce6. It ran only what a row says.
 
 It also read the rows above that say **Mended**, which their author's changes had left unread, and found each as it says. Three rows above have since changed: the two `LastCopysCheck` bugs and the fencing of a silent owner are fixed.
 `ForgottenWitnesses.TheHeapWaitsForItsLaterServers*` still expects a fence, which is right, since its owner has no lifeline.
@@ -99,7 +99,7 @@ It also read the rows above that say **Mended**, which their author's changes ha
 | `ServingTest.GivesEachRoots*` | It no longer waits for its prefetches. | Stricter |
 | `KnownBug` tests of `ServingTest`, `LastFlush`, `LossyExport`, `UnreadValue`, `PublishedOnAnOldDisk` and `LastCopysCheck` | They require the right answer. | Stricter. `judge_last_copy` now pulls the substitute's tail, as a server does, and the tests that expect a refusal still get one. |
 | `UnreadValue.ThatNobodyEverGives*` | The disk fails its reads too. | Its premise needs that now. The old fault is in `ThatNoOtherCopyGivesIsReadFromTheLog`. |
-| Five folders of `tests/known_bugs` | Ordinary tests replace them. | As strict. Those of frees are smaller than the scripts were, on a smaller budget, and what is left has two `KnownBug` tests. |
+| The cases of CSV, migrations and iterators in `tests/known_bugs` | Ordinary tests replace them. | As strict |
 | `LoadMeter.FewMisses*`, two `ServerDeal` tests | A fixture, and a new name | As strict. The values are the same. |
 | `Release06Frames.*`, `OldLeader.*`, `OldServers.*`, `Simulator.Translates*`, and single tests of a peer of 0.6 | Deleted | They were of deleted code. The bytes of a stored allowance are now in `AllowanceOnDisk`. The simulator still runs those modes with no translator, and `RefusedClose` still has an owner with no lifeline. |
 | `tests/upgrade/in-steps` and `published` | 0.6 is refused, and the old standby is of 0.7. | As strict. CI runs neither, so it tests only the accepting end's refusal of an old peer. `published` passed once against 0.7.0, and `in-steps` was not run. |
