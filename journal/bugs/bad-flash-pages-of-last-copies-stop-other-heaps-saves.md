@@ -6,8 +6,8 @@
 
 **Cause,** from the server's log. Each damaged copy gets its own 30 tries before its search of `data_dir`, and the next copy's tries start only after that. The log cannot be cut meanwhile, so all writes wait about 32 s for each such shard.
 
-**A fix to try.** Search at once when writes are waiting. By reading, such an early search must not count towards the ten failed ones after which a value is left out, or a disk that fails for 10 s would lose it.
+**Fix.** A checkpoint searches at its first try if writes are waiting. Such an early search gives no value up, or a disk that failed for 10 s would lose it. In this case the [repair's pulls](drain-erases-the-only-sound-copy-of-a-value-that-flash-does-not-give.md) now have the values found before any checkpoint is due.
 
-**Fix.** None yet.
+**Test.** `UnreadValue.IsSearchedForAsSoonAsWritesWait`, in place of a known-bug test that showed the opposite, and `IsNotGivenUpSoonerBecauseWritesWait`. The tester's script holds now, and has left `tests/known_bugs`.
 
-**Test.** `UnreadValue.KnownBugIsNotSearchedForThoughWritesWait` shows the wait for one copy. `tests/known_bugs/bad-flash-pages-of-last-copies-stop-other-heaps-saves` shows it on real processes, and is expected to fail. It needs root and FUSE, and runs only if it is named.
+**Cost.** By reading, writes still wait for each damaged copy's search and a second's rest, and for 30 s if the files lack the value too. One pass for all copies was not tried.

@@ -6,8 +6,17 @@
 
 **Cause.** Only a checkpoint's 30th try searches `data_dir`. A pull never asks for that, so after 20 s the fill goes on without the value, and the leaver's copy is dropped with its files.
 
-**A fix to try.** Start a search whenever a pull or a read meets such a value, and let no fill go on without it until that search has ended.
+**Fix.** A pull that meets a read error on flash lists the value in `WantedValues`, and any worker searches the files for it and mends memory. A fill already ends by asking its source for a stretch around each such value. The source now refuses that with `kBehind` until the search has ended, so the fill's 20 rounds stand still. It gives up after a whole search without the value, or 30 that failed, a second apart. Nobody waits for a disk that has been given up.
 
-**Fix.** None yet, and none was attempted. By reading, the fill's 20 rounds are counted on another server, which would have to hear of the search.
+| Option | Verdict |
+|---|---|
+| Only search, within the fill's 20 rounds | A search of a long log can take longer. |
+| Tell the puller in a new message | The refusal does that, with no change to the protocol. |
+| Refuse the fill's ordinary pages too | The fill would count as stalled, and each page would need its own search. |
+| A list for each worker | A fill's pulls go to any worker, so each would search again. |
 
-**Test.** `tests/known_bugs/drain-erases-the-only-sound-copy-of-a-value-that-flash-does-not-give`, which is expected to fail. It needs root and FUSE, and runs only if it is named.
+**Test.** `UnreadValue.ThatAPullMeetsIsReadFromTheLog`, `HoldsUpAFillWhileTheDiskFailsForAMoment` and `ThatNobodyEverGivesDoesNotHoldUpAFillForGood`. The tester's script now finds no value missing after the repair, and has left `tests/known_bugs`. Made to drain all the same, it loses nothing.
+
+**Cost.** One comparison for each pulled object. A pull starts a search even if a third copy could mend the value.
+
+**Still open,** by reading. A fill asks again only for values in tables that gave a read error. So it still goes on without one that flash gives with wrong bytes, or that is only kept for undo. A client's read starts no search.

@@ -1,4 +1,4 @@
-// A checkpoint must not replace a sound value on the disk with one that flash did not give.
+// Neither a checkpoint nor a fill may go without a value that only the disk has sound.
 #include <gtest/gtest.h>
 
 #include "base/units.hpp"
@@ -53,6 +53,36 @@ class UnreadValue : public testing::Test {
     ASSERT_TRUE(has_checkpoint());
     for (int second = 0; second < 3; ++second) write_to_other_shard(kKiB);
   }
+  /// Sends that as another server does, and returns the reply.
+  std::string pull(protocol::DataRequest::Body request) {
+    const ConnectionId connection = ++last_connection;
+    server->replica->on_accept(connection, {});
+    server->replica->on_frame(connection, protocol::encode(protocol::DataRequest{
+                                              0, protocol::Hello{.server = kLoneServer}}));
+    server->replies.clear();
+    server->replica->on_frame(connection,
+                              protocol::encode(protocol::DataRequest{2, std::move(request)}));
+    for (int turn = 0; turn < 10 && server->replies.empty(); ++turn) server->work();
+    return server->replies.at(0);
+  }
+  protocol::Pull whole_shard() const {
+    return {.heap = kLoneHeap, .shard_epoch = script.record.shards[0].epoch, .from_container = 1};
+  }
+  std::string pull_stretch() { return pull(protocol::PullStretch{whole_shard(), std::nullopt}); }
+  static bool says_to_wait(const std::string& frame) {
+    const auto reply = protocol::decode<protocol::DataReply>(frame);
+    const auto* refusal = reply ? std::get_if<protocol::Refusal>(&reply->body) : nullptr;
+    return refusal != nullptr && refusal->status == protocol::DataStatus::kBehind;
+  }
+  static bool has_value(const std::string& frame) {
+    return frame.find(std::string(256, 's')) != std::string::npos;
+  }
+  void idle(int seconds) {
+    for (int turn = 0; turn < 100 * seconds; ++turn) {
+      server->work();
+      disk.finish();
+    }
+  }
   std::string value_after_power_cut() {
     server.reset();
     disk.cut_power();
@@ -68,6 +98,7 @@ class UnreadValue : public testing::Test {
   MemoryFlash flash{64 * kMiB};
   Script script{2};
   std::optional<LoneReplica> server;
+  ConnectionId last_connection = 1000;
 };
 
 TEST_F(UnreadValue, HoldsUpItsCheckpointAndIsAskedOfTheOtherCopy) {
@@ -102,12 +133,49 @@ TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotHoldUpTheLogForGood) {
   EXPECT_TRUE(has_checkpoint());
 }
 
-TEST_F(UnreadValue, KnownBugIsNotSearchedForThoughWritesWait) {
+TEST_F(UnreadValue, IsSearchedForAsSoonAsWritesWait) {
   break_drive();
-  for (int second = 0; second < 20; ++second) write_to_other_shard(64 * kKiB);
-  // A known bug: journal/bugs/bad-flash-pages-of-last-copies-stop-other-heaps-saves.md.
-  EXPECT_TRUE(server->archive->log().is_backlogged());
+  for (int second = 0; second < 15 && !has_checkpoint(); ++second) write_to_other_shard(64 * kKiB);
+  ASSERT_TRUE(has_checkpoint());
+  EXPECT_EQ(value_after_power_cut(), std::string(256, 's'));
+}
+
+TEST_F(UnreadValue, IsNotGivenUpSoonerBecauseWritesWait) {
+  break_drive();
+  disk.fail_reads("");
+  for (int second = 0; second < 28; ++second) write_to_other_shard(64 * kKiB);
   EXPECT_FALSE(has_checkpoint());
+}
+
+TEST_F(UnreadValue, ThatAPullMeetsIsReadFromTheLog) {
+  idle(1);
+  break_drive();
+  EXPECT_FALSE(has_value(pull(whole_shard())));
+  idle(1);
+  EXPECT_TRUE(has_value(pull_stretch()));
+}
+
+TEST_F(UnreadValue, HoldsUpAFillWhileTheDiskFailsForAMoment) {
+  idle(1);
+  break_drive();
+  disk.fail_reads("");
+  for (int second = 0; second < 25; ++second) {
+    ASSERT_TRUE(says_to_wait(pull_stretch()));
+    idle(1);
+  }
+  disk.fail_reads({});
+  idle(2);
+  EXPECT_TRUE(has_value(pull_stretch()));
+}
+
+TEST_F(UnreadValue, ThatNobodyEverGivesDoesNotHoldUpAFillForGood) {
+  idle(1);
+  break_drive();
+  disk.fail_reads("");
+  EXPECT_TRUE(says_to_wait(pull_stretch()));
+  idle(40);
+  EXPECT_FALSE(says_to_wait(pull_stretch()));
+  EXPECT_FALSE(server->holdings.wanted_values().any());
 }
 
 TEST_F(UnreadValue, ThatNoOtherCopyGivesIsReadFromTheLog) {

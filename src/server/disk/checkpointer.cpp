@@ -23,7 +23,7 @@ void Checkpointer::tick(Instant now) {
   if (now < next_tick_) return;
   next_tick_ = now + kLogTickInterval;
   log_.tick(now, holdings_.ledger().server_balance().used_bytes);
-  unread_.tick();
+  unread_.tick(now);
 }
 
 bool Checkpointer::step() {

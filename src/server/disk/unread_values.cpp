@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "server/replica/filler.hpp"
@@ -9,15 +10,16 @@
 namespace farheap::server {
 namespace {
 
-/// They are a second apart.
+/// They are a second apart. The search starts sooner if writes wait, but gives no value up sooner.
 constexpr int kTriesBeforeSalvage = 30;
 constexpr int kMostFailedSearches = 10;
 constexpr std::size_t kSalvagedBytesAtOnce = std::size_t{8} << 20;
 
 }  // namespace
 
-void UnreadValues::tick() {
-  if (salvage_ && !salvage_->go_on()) end_salvage();
+void UnreadValues::tick(Instant now) {
+  if (salvage_ && !salvage_->go_on()) end_salvage(now);
+  if (!salvage_ && holdings_.wanted_values().any()) begin_salvage_for_pulls(now);
 }
 
 void UnreadValues::begin(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard) {
@@ -74,42 +76,90 @@ void UnreadValues::end(bool is_committed) {
                                                          .only_mends = true,
                                                          .pulled_all = true,
                                                          .put_off = std::move(attempt_.damage)}));
-    if (tries >= kTriesBeforeSalvage && !attempt_.unsearched.empty() && !salvage_) begin_salvage();
+    const bool is_due = !is_committed && (tries >= kTriesBeforeSalvage || log_.is_outrunning());
+    if (is_due && !attempt_.unsearched.empty() && !salvage_)
+      begin_salvage(name, std::move(attempt_.unsearched), attempt_.unsearched_bytes);
   }
   attempt_ = {};
 }
 
-void UnreadValues::begin_salvage() {
+void UnreadValues::begin_salvage(Log::CopyName copy, Salvage::Values values, std::size_t bytes) {
   // Each of the reader's two windows grows to hold a large value.
-  salvage_charge_ = holdings_.store().budget().try_charge((3 * attempt_.unsearched_bytes) +
-                                                          (2 * Salvage::kWindowBytes));
+  salvage_charge_ =
+      holdings_.store().budget().try_charge((3 * bytes) + (2 * Salvage::kWindowBytes));
   if (!salvage_charge_) return;
-  salvaged_ = attempt_.name;
-  salvage_ = std::make_shared<Salvage>(log_, salvaged_, std::move(attempt_.unsearched));
+  salvaged_ = copy;
+  salvage_ = std::make_shared<Salvage>(log_, salvaged_, std::move(values));
 }
 
-void UnreadValues::end_salvage() {
+void UnreadValues::begin_salvage_for_pulls(Instant now) {
+  for_pulls_ = holdings_.wanted_values().claim(now, kSalvagedBytesAtOnce);
+  if (for_pulls_.empty()) return;
+  Salvage::Values values;
+  std::size_t bytes = 0;
+  for (const WantedValues::Value& wanted : for_pulls_) {
+    values.try_emplace(wanted.name);
+    bytes += wanted.bytes;
+  }
+  begin_salvage(for_pulls_.front().copy, std::move(values), bytes);
+  if (salvage_) return;
+  for (const WantedValues::Value& wanted : for_pulls_)
+    holdings_.wanted_values().settle(wanted, WantedValues::Outcome::kFailed, now);
+  for_pulls_.clear();
+}
+
+void UnreadValues::end_salvage(Instant now) {
   const std::shared_ptr<Salvage> salvage = std::exchange(salvage_, nullptr);
   const auto charge = std::exchange(salvage_charge_, std::nullopt);
+  const auto count = std::ranges::count_if(
+      salvage->values(), [](const auto& entry) { return entry.second.has_value(); });
+  spdlog::warn("data_dir has given {} of {} values of shard {} of heap {:016x} that flash did not",
+               count, salvage->values().size(), salvaged_.shard, salvaged_.heap);
   const std::shared_ptr<HeapCopy> heap = holdings_.find(salvaged_.heap);
+  if (for_pulls_.empty()) {
+    settle_for_checkpoint(heap, *salvage);
+  } else {
+    settle_for_pulls(heap, *salvage, now);
+  }
+}
+
+bool UnreadValues::mend(const std::shared_ptr<HeapCopy>& heap, const Salvage::Name& name,
+                        const Salvage::Value& value) {
+  return merger_.replace_corrupt(heap, salvaged_.shard,
+                                 {name.first,
+                                  {.hash = value.hash,
+                                   .key = value.key,
+                                   .value = value.bytes,
+                                   .version = name.second,
+                                   .checksum = value.checksum}});
+}
+
+void UnreadValues::settle_for_checkpoint(const std::shared_ptr<HeapCopy>& heap, Salvage& salvage) {
   const auto found = efforts_.find(salvaged_);
   if (!heap || found == efforts_.end()) return;
   Efforts& efforts = found->second;
-  const bool is_final = !salvage->has_failed() || ++efforts.failed_searches >= kMostFailedSearches;
-  std::size_t count = 0;
-  for (auto& [name, value] : salvage->values()) {
-    count += value ? 1 : 0;
-    const bool is_mended = value && merger_.replace_corrupt(heap, salvaged_.shard,
-                                                            {name.first,
-                                                             {.hash = value->hash,
-                                                              .key = value->key,
-                                                              .value = value->bytes,
-                                                              .version = name.second,
-                                                              .checksum = value->checksum}});
+  const bool is_final = efforts.tries >= kTriesBeforeSalvage &&
+                        (!salvage.has_failed() || ++efforts.failed_searches >= kMostFailedSearches);
+  for (auto& [name, value] : salvage.values()) {
+    const bool is_mended = value && mend(heap, name, *value);
     if (!is_mended && (value || is_final)) efforts.searched[name] = std::move(value);
   }
-  spdlog::warn("data_dir has given {} of {} values of shard {} of heap {:016x} that flash did not",
-               count, salvage->values().size(), salvaged_.shard, salvaged_.heap);
+}
+
+void UnreadValues::settle_for_pulls(const std::shared_ptr<HeapCopy>& heap, Salvage& salvage,
+                                    Instant now) {
+  using Outcome = WantedValues::Outcome;
+  for (const WantedValues::Value& wanted : for_pulls_) {
+    const std::optional<Salvage::Value>& value = salvage.values()[wanted.name];
+    const Damage damage{wanted.name.first, {wanted.hash, wanted.hash}, wanted.name.second};
+    Outcome outcome = value || salvage.has_failed() ? Outcome::kFailed : Outcome::kNotInFiles;
+    if (!heap || !heap->shard(salvaged_.shard).holds_corrupt(damage) ||
+        (value && mend(heap, wanted.name, *value))) {
+      outcome = Outcome::kSound;
+    }
+    holdings_.wanted_values().settle(wanted, outcome, now);
+  }
+  for_pulls_.clear();
 }
 
 }  // namespace farheap::server

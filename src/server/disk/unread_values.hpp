@@ -3,12 +3,15 @@
 // Such a value is still sound in the files that the checkpoint would replace. So the checkpoint is
 // given up, and the other copy is asked. If that brings nothing, the value is read from those
 // files. Only one that they do not give either is ever left out.
+//
+// The same searches serve the values that pulls want.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "server/disk/salvage.hpp"
 #include "server/replica/page_merger.hpp"
@@ -20,8 +23,8 @@ class UnreadValues {
   UnreadValues(Log& log, Holdings& holdings, PageMerger& merger)
       : log_(log), holdings_(holdings), merger_(merger) {}
 
-  void tick();
-  bool wants_ticks() const { return salvage_ != nullptr; }
+  void tick(Instant now);
+  bool wants_ticks() const { return salvage_ != nullptr || holdings_.wanted_values().any(); }
 
   // The rest is for the checkpoint that is being written.
   void begin(const std::shared_ptr<HeapCopy>& heap, protocol::ShardIndex shard);
@@ -50,8 +53,14 @@ class UnreadValues {
     std::size_t unsearched_bytes = 0;
   };
 
-  void begin_salvage();
-  void end_salvage();
+  /// Does nothing if there is no memory for it.
+  void begin_salvage(Log::CopyName copy, Salvage::Values values, std::size_t bytes);
+  void begin_salvage_for_pulls(Instant now);
+  void end_salvage(Instant now);
+  bool mend(const std::shared_ptr<HeapCopy>& heap, const Salvage::Name& name,
+            const Salvage::Value& value);
+  void settle_for_checkpoint(const std::shared_ptr<HeapCopy>& heap, Salvage& salvage);
+  void settle_for_pulls(const std::shared_ptr<HeapCopy>& heap, Salvage& salvage, Instant now);
 
   Log& log_;
   Holdings& holdings_;
@@ -60,6 +69,7 @@ class UnreadValues {
   Attempt attempt_;
   std::shared_ptr<Salvage> salvage_;
   Log::CopyName salvaged_;
+  std::vector<WantedValues::Value> for_pulls_;  // Empty if the search is a checkpoint's.
   std::optional<MemoryBudget::Charge> salvage_charge_;
 };
 

@@ -12,6 +12,7 @@
 
 #include "server/disk/archive.hpp"
 #include "server/disk/data_dir.hpp"
+#include "server/disk/wanted_values.hpp"
 #include "server/replica/fill_board.hpp"
 #include "server/replica/reader_places.hpp"
 
@@ -78,6 +79,7 @@ class Holdings {
   Store& store() { return store_; }
   Ledger& ledger() { return ledger_; }
   FillBoard& fills() { return fills_; }
+  WantedValues& wanted_values() { return wanted_values_; }
   ReaderPlaces& reader_places() { return reader_places_; }
   std::size_t worker_count() const { return counts_.size(); }
   /// A server may hold only every nth shard, so the shares go by a hash.
@@ -128,6 +130,7 @@ class Holdings {
   Store store_;
   Ledger ledger_;
   FillBoard fills_;
+  WantedValues wanted_values_;
   ReaderPlaces reader_places_;
   std::vector<WorkerCounts> counts_;
   std::atomic<std::uint64_t> depositions_{0};

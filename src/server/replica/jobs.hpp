@@ -16,6 +16,7 @@
 namespace farheap::server {
 
 class Filler;
+class Holdings;
 
 class Job {
  public:
@@ -52,15 +53,15 @@ struct Pulled {
 std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
                                    const protocol::Scan& request,
                                    const std::optional<Pulled>& pulled, std::size_t page_bytes);
-std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
-                                   std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
-                                   std::size_t page_bytes);
+std::unique_ptr<Job> make_pull_job(Holdings& holdings, Lane& lane, Outputs& outputs,
+                                   std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::Pull& request, std::size_t page_bytes);
 /// These two are null if the shard has left the request's epoch.
-std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
-                                   std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Holdings& holdings, Lane& lane, Outputs& outputs,
+                                   std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullNewer& request, std::size_t page_bytes);
-std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
-                                   std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Holdings& holdings, Lane& lane, Outputs& outputs,
+                                   std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullStretch& request, std::size_t page_bytes);
 std::unique_ptr<Job> make_agent_job(Lane& lane, std::uint64_t id, Owner owner,
                                     const protocol::CallAgent& request,

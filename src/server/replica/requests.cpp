@@ -546,14 +546,15 @@ void Replica::serve(const Call& call, const protocol::PullTail& pull) {
 
 void Replica::serve(const Call& call, const protocol::Pull& pull) {
   if (std::shared_ptr<HeapCopy> heap = admit_pull(call, pull)) {
-    enqueue(call, make_pull_job(lane_, outputs_, call.id, std::move(heap), pull, page_bytes_));
+    enqueue(call,
+            make_pull_job(holdings_, lane_, outputs_, call.id, std::move(heap), pull, page_bytes_));
   }
 }
 
 void Replica::serve(const Call& call, const protocol::PullNewer& pull) {
   std::shared_ptr<HeapCopy> heap = admit_pull(call, pull.from);
   if (!heap) return;
-  auto job = make_pull_job(lane_, outputs_, call.id, std::move(heap), pull, page_bytes_);
+  auto job = make_pull_job(holdings_, lane_, outputs_, call.id, std::move(heap), pull, page_bytes_);
   job ? enqueue(call, std::move(job)) : refuse(call, DataStatus::kStale);
 }
 
@@ -562,8 +563,8 @@ void Replica::serve(const Call& call, const protocol::PullStretch& pull, bool ma
   if (!heap) return;
   if (pull.until_hash && *pull.until_hash < pull.from.from_hash) {
     refuse(call, DataStatus::kBadRequest);
-  } else if (auto job =
-                 make_pull_job(lane_, outputs_, call.id, std::move(heap), pull, page_bytes_)) {
+  } else if (auto job = make_pull_job(holdings_, lane_, outputs_, call.id, std::move(heap), pull,
+                                      page_bytes_)) {
     enqueue(call, std::move(job));
   } else {
     refuse(call, DataStatus::kStale);

@@ -105,14 +105,16 @@ class CountJob final : public Job {
 
 class PullJob final : public Job {
  public:
-  PullJob(Outputs& outputs, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+  PullJob(Holdings& holdings, Outputs& outputs, std::uint64_t id, std::shared_ptr<HeapCopy> heap,
           protocol::ShardIndex shard, ShardWalk walk, std::size_t page_bytes,
           std::optional<protocol::Version> above = {})
       : Job(heap->store().budget()),
+        holdings_(holdings),
         outputs_(outputs),
         id_(id),
         page_bytes_(page_bytes),
         heap_(std::move(heap)),
+        index_(shard),
         shard_(heap_->shard(shard)),
         start_(shard_.progress()),
         walk_(std::move(walk)),
@@ -144,6 +146,7 @@ class PullJob final : public Job {
         page_.add_stray(walk_.container(), object, shard_.range().cell_of(found.hash));
         return !page_.holds(page_bytes_);
       }
+      if (object.checksum() == kUnreadChecksum) search_files_for(*tables, found);
       page_.add_stored(walk_.container(), object);
       if (object.version() > start_.saved) {
         unsaved_[walk_.container()].emplace(object.key(), object.version());
@@ -155,6 +158,8 @@ class PullJob final : public Job {
       return refusal_if(walk_.within().is_flash_stalled(), id_);
     }
     has_walked_ = true;
+    // A fill ends by asking for a stretch around each such value, and waits while that is refused.
+    if (awaits_search_ && walk_.is_stretch()) return encode_refusal(id_, DataStatus::kBehind);
     // Or a stretch would seem to show that this copy never had what an unsaved drop has erased.
     if (walk_.is_stretch() && tables->find(walk_.container()) == nullptr) {
       const ShardCopy::UnsavedDrop drop = shard_.find_unsaved_drop(walk_.container());
@@ -181,6 +186,20 @@ class PullJob final : public Job {
     return protocol::PullStretch::kEpochMark + start_.word_in +
            (shard_.has_only_pulled(newest_) ? protocol::PullStretch::kOnlyPulled : 0) +
            (shard_.cannot_pass() ? protocol::PullUnchecked::kCannotPass : 0);
+  }
+
+  /// For a value that flash may not have given. A disk that is given up may hang, so nobody waits
+  /// for it.
+  void search_files_for(const TableMap& tables, const HashedObject& found) {
+    const Table* table = holdings_.archive() != nullptr ? tables.find(walk_.container()) : nullptr;
+    const Object* stub = table != nullptr ? table->find(found.hash, found.object->key()) : nullptr;
+    if (stub == nullptr || !stub->spilled() || !stub->is_unreadable()) return;
+    const bool is_wanted = holdings_.wanted_values().add(
+        {.copy = {heap_->id(), index_},
+         .name = {walk_.container(), stub->version()},
+         .hash = found.hash,
+         .bytes = sizeof(Salvage::Values::value_type) + stub->footprint()});
+    if (is_wanted && !holdings_.has_given_up_disk()) awaits_search_ = true;
   }
 
   /// A page that skips objects takes about as long as one that does not.
@@ -228,16 +247,19 @@ class PullJob final : public Job {
     return true;
   }
 
+  Holdings& holdings_;
   Outputs& outputs_;
   std::uint64_t id_;
   std::size_t page_bytes_;
   std::shared_ptr<HeapCopy> heap_;
+  protocol::ShardIndex index_;
   ShardCopy& shard_;
   ShardCopy::Progress start_;
   ShardWalk walk_;
   std::optional<protocol::Version> above_;
   std::size_t skipped_ = 0;
   bool has_walked_ = false;
+  bool awaits_search_ = false;
   protocol::Version newest_;
   ShardCopy::Names unsaved_;
   MemoryBudget::Charge replaced_charge_;
@@ -367,38 +389,38 @@ std::unique_ptr<Job> make_scan_job(Lane& lane, std::uint64_t id, Owner owner,
   return std::make_unique<ScanJob>(lane, id, std::move(owner), request, pulled, page_bytes);
 }
 
-std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
-                                   std::shared_ptr<HeapCopy> heap, const protocol::Pull& request,
-                                   std::size_t page_bytes) {
+std::unique_ptr<Job> make_pull_job(Holdings& holdings, Lane& lane, Outputs& outputs,
+                                   std::uint64_t id, std::shared_ptr<HeapCopy> heap,
+                                   const protocol::Pull& request, std::size_t page_bytes) {
   if (request.from_container == protocol::kKeptForUndo ||
       request.from_container == protocol::kHeldWrites) {
     return std::make_unique<KeptJob>(lane, id, std::move(heap), request, page_bytes);
   }
   ShardWalk walk(lane, heap->shard(request.shard), request);
-  return std::make_unique<PullJob>(outputs, id, std::move(heap), request.shard, std::move(walk),
-                                   page_bytes);
+  return std::make_unique<PullJob>(holdings, outputs, id, std::move(heap), request.shard,
+                                   std::move(walk), page_bytes);
 }
 
-std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
-                                   std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Holdings& holdings, Lane& lane, Outputs& outputs,
+                                   std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullStretch& request, std::size_t page_bytes) {
   const protocol::ShardIndex shard = request.from.shard;
   ShardWalk walk(lane, heap->shard(shard), request);
-  auto job =
-      std::make_unique<PullJob>(outputs, id, std::move(heap), shard, std::move(walk), page_bytes);
+  auto job = std::make_unique<PullJob>(holdings, outputs, id, std::move(heap), shard,
+                                       std::move(walk), page_bytes);
   // In a later epoch the copy may have been dropped and begun again, and would look empty.
   return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 
-std::unique_ptr<Job> make_pull_job(Lane& lane, Outputs& outputs, std::uint64_t id,
-                                   std::shared_ptr<HeapCopy> heap,
+std::unique_ptr<Job> make_pull_job(Holdings& holdings, Lane& lane, Outputs& outputs,
+                                   std::uint64_t id, std::shared_ptr<HeapCopy> heap,
                                    const protocol::PullNewer& request, std::size_t page_bytes) {
   if (request.from.from_container == protocol::kKeptForUndo)
     return std::make_unique<KeptJob>(lane, id, std::move(heap), request.from, page_bytes, true);
   const protocol::ShardIndex shard = request.from.shard;
   ShardWalk walk(lane, heap->shard(shard), request.from);
-  auto job = std::make_unique<PullJob>(outputs, id, std::move(heap), shard, std::move(walk),
-                                       page_bytes, request.above);
+  auto job = std::make_unique<PullJob>(holdings, outputs, id, std::move(heap), shard,
+                                       std::move(walk), page_bytes, request.above);
   return job->shard_epoch() == request.from.shard_epoch ? std::move(job) : nullptr;
 }
 
