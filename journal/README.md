@@ -107,7 +107,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What may an unnamed guard or element give out? | [temporaries](temporaries.md) |
 | Which calls of the standard maps can be offered? | [standard-calls](standard-calls.md) |
 | May a guard cross a `co_await`? | [travelling-guards](travelling-guards.md) |
-| How does a long run of frees wait for its pointers? | [deferred-frees](deferred-frees.md) |
+| Can a long run of frees wait for its pointers as bits? | [deferred-frees](deferred-frees.md) |
 | When is an object freed while write guards keep overlapping? | [frees-among-guards](frees-among-guards.md) |
 | What happens at a fork, a takeover or an exit? | [life-cycle](life-cycle.md) |
 | How does a new process take a heap from a running one? | [handover](handover.md) |

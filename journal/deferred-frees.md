@@ -1,5 +1,7 @@
 # A long list of erasures beside a young free
 
+**This design was built, and taken out again.** "Keep a young free unsaved beside a long list of erasures" has it, and "Take deferred frees out again" removes it. [The last section](#why-it-was-taken-out) says why.
+
 ## The problem
 
 A pointer that is removed within 10 s of its object's `free` [must not dangle](plain-pointers.md). So held erasures wait while such a free is young. Each takes an entry and 56 B of a list, and once the list took a 32nd of the budget, a barrier released them all.
@@ -42,3 +44,17 @@ A whole barrier still starts if three quarters of the limit stay after the short
 
 - Numbers that lie over 64 apart take a run each, and gain little. `LongListTest.KnownBugOfScatteredFreesSavesAYoungFree` shows that. By reading, groups' frees keep their notes, and gain nothing.
 - Marks cannot pass the free of an object with owning fields. Nothing says which marks are its own. `LongListTest.KnownBugOfMarksSavesTheYoungFreeOfAnOwner` shows that.
+
+## Why it was taken out
+
+Both original scripts held, and so did 3 million reads beside the frees. But within 45 minutes two independent, model-run tests had four finds in it.
+
+| Find | Kind | Against 0.7.0 |
+|---|---|---|
+| [A mark passes a deferred free](bugs/mark-passes-a-deferred-free-and-a-restart-frees-a-shared-object.md) | Loss | New |
+| [A group that looked at one blocks every pass](bugs/group-that-looked-at-a-deferred-free-blocks-every-pass.md) | False error | New |
+| [A million adjacent objects](bugs/freeing-a-million-adjacent-objects-dangles-after-a-crash.md) | Dangling pointers | The old bug |
+| [Objects with shared fields](bugs/freeing-many-objects-with-shared-fields-dangles-after-a-crash.md) | Dangling pointers | The old bug |
+
+So it narrowed a wrong answer, which a program can avoid by erasing its pointers first, and brought in a loss. The wrong guess was rule 1: that a barrier can tell which erasures may need marks. It knew that only of plain frees.
+It also put a second question beside the one check of freshness, in four places. The next attempt should let nothing overtake a free, and make the list itself cheap.

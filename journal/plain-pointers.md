@@ -24,7 +24,7 @@ between a free and its erasure. That chance is the share of time spent between t
 
 Now a barrier that nobody asked for, and that finds a plain free younger than 10 s, sets all held erasures aside. It releases only those that were set aside 10 s or more before, after it has saved every write.
 All that was held moves together, so nothing overtakes a free. That gives a rule: a pointer that is removed within 10 s never dangles, unless a flush or a need for room came between.
-A full pool, a recall of credit, a long list that cannot be [shortened](deferred-frees.md) and 64 MiB of other saving count as such a need. The last keeps a program that replaces its objects from filling the pool with garbage, and so a busy writer gains nothing.
+A full pool, a recall of credit, a long list and 64 MiB of other saving count as such a need. The last keeps a program that replaces its objects from filling the pool with garbage, and so a busy writer gains nothing.
 
 The price is that the room of an unflushed free returns after 10 to 20 s, where 0.6 took 200 ms. That seems fair, since whoever needs the room can recall it. A heap whose objects are freed only by their owners is as before.
 

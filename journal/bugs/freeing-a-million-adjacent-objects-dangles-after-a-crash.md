@@ -8,6 +8,4 @@
 
 **A fix to try.** Keep full runs as ranges.
 
-**Fix.** None yet, and none was attempted.
-
-**Test.** `tests/known_bugs/freeing-a-million-adjacent-objects-dangles-after-a-crash`, which is expected to fail. It runs only if it is named.
+**Fix.** None. With the deferred frees taken out, this is [the older bug](freeing-many-objects-before-a-clear-dangles-after-a-crash.md) again, and has its test.

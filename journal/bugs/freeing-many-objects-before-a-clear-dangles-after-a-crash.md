@@ -6,6 +6,12 @@
 
 **Cause.** Each held erasure takes an entry and a place in a list. Once the list takes a 32nd of the budget, a barrier releases them all, however young.
 
-**Fix.** While a plain free is young, a long list is shortened and not released. The erasures of objects become [bits in a set](../deferred-frees.md), which misses consult, and a later barrier turns them back into erasures. That entry has the options, the cost, and the cases that are still open.
+**Fix.** None yet. These were weighed:
 
-**Test.** `LongListTest.OfFreesSavesNone`, which fails without the fix. The script held on the fixed build. Three more check that such objects stay hidden, and are freed by a flush or in time.
+- Making `free` wait for older frees to reach 10 s allows about 18,000 in that time on this budget. The library's own delay would then break the program's 10 s.
+- A larger share of the budget only moves the limit.
+- The free of an object that owns nothing may be put off by itself, since nothing must follow it. So such frees could be kept as a bitmap of IDs, which a miss consults and a later barrier turns back into erasures. That allows millions.
+
+**Tried and failed.** [Deferred frees](../deferred-frees.md) made this script hold, but brought in a loss, and were taken out.
+
+**Test.** `tests/known_bugs/freeing-many-objects-before-a-clear-dangles-after-a-crash`, which is expected to fail.

@@ -8,6 +8,4 @@
 
 **A fix to try.** Hold back only the container of marks, since no object can own a node or a chunk. A mark's key names its object, so its erasure could be deferred as a bit too.
 
-**Fix.** None yet, and none was attempted.
-
-**Test.** `tests/known_bugs/freeing-many-objects-with-shared-fields-dangles-after-a-crash`, which is expected to fail.
+**Fix.** None. With the deferred frees taken out, this is [the older bug](freeing-many-objects-before-a-clear-dangles-after-a-crash.md) again, and has its test.

@@ -6,8 +6,8 @@
 
 **Cause,** from reading. `Barrier::release_deferred` calls `CoreSpace::try_hold_again`, whose `overwrite` waits for the group's lock on the barrier's own task. That wait is not in `wait_for_guard`, so no other round may pass.
 
-**A fix to try.** Only try for the lock, and wait in `wait_for_guard` for objects that are busy. That needs an `overwrite` that does not wait. To look first and then call today's would leave a race.
+**Fix.** The deferred frees were taken out, so no barrier gives an erasure its entry again.
 
-**Fix.** None yet. The deferred frees stay, since without them pointers dangle after a crash.
+**Test.** None, since the code is gone.
 
-**Test.** `tests/known_bugs/group-that-looked-at-a-deferred-free-blocks-every-pass`, which is expected to fail.
+**Cost.** The two bugs that they had narrowed are as wide as before.

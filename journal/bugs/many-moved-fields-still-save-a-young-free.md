@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run test on the way to 0.8. What follows is its account. Causes are from reading, unless it says otherwise.
 
-**How it showed.** A pointer dangled after a single free, since the program had moved many owning fields before it erased the pointer.
+**How it showed.** The same follows a single free, if the program moves that many owning fields before it erases the pointer.
 
 **Promises.** CORE-4 and OWN-4: no flush that the library starts by itself saves a free before the erasure
 that may follow it within 10 s.
@@ -13,8 +13,10 @@ A program frees ONE object, pops 30,000 jobs that have an owning field, erases t
 join the same held list. Barrier::tick starts a whole flush when that takes a 32nd of the budget.
 The jobs here are moved to another queue, so nothing else is freed. The control's jobs have plain pointers.
 
-**Fix.** When the list is long, the marks' erasures go ahead of a young free, once the writes are saved. The popped objects' frees wait as [deferred frees](../deferred-frees.md). It is still open if the freed object has owning fields, as that entry explains.
+**A fix to try.** Keep the marks' erasures apart from plain frees, and release them once the writes are saved.
 
-**Test.** `LongListTest.OfMarksAndOwnedObjectsSavesNoYoungFree`, which fails without the fix. The script held on the fixed build.
+**Fix.** None yet.
 
-**Cost.** The barrier that lets marks go saves the heap's writes, as it does when no free is young.
+**Tried and failed.** [Deferred frees](../deferred-frees.md) made this script hold, but brought in a loss, and were taken out.
+
+**Test.** `tests/known_bugs/many-moved-fields-still-save-a-young-free`, which is expected to fail.

@@ -132,7 +132,7 @@ A *barrier* saves everything that is dirty, for `flush()` or for the runtime its
 While the program fetches or makes objects, it is spread evenly over up to 0.7 s, so that it delays no query. A container also lists the keys that it dirties while they are few, so `size()` and loops usually need no barrier.
 
 If the program does not flush, the runtime starts that barrier once it is cheap beside the other saving, the frees have waited long enough (a minute at most), their list grows large, or the pool refuses an allocation.
-A program may still remove the pointer to an object that it has freed. So within 10 s of a `Ptr::free`, the first two only set the held erasures aside, and release those of the time before. A long list is then [shortened](../deferred-frees.md), if it can be. Between heaps, `heap/foreign_objects.hpp` keeps the order of `make`, and `heap/foreign_pointers.hpp` that of `free`.
+A program may still remove the pointer to an object that it has freed. So within 10 s of a `Ptr::free`, the first two only set the held erasures aside, and release those of the time before. Between heaps, `heap/foreign_objects.hpp` keeps the order of `make`, and `heap/foreign_pointers.hpp` that of `free`.
 
 A few records, such as roots and headers, have [mirrors](../../docs/internals/heap-format.md#mirrors) in other shards. The outbox sends those with the record,
 and a fetch that meets a loss falls back on them.

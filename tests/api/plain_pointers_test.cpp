@@ -1,7 +1,6 @@
 // The order in which plain pointers and their objects are saved.
 #include <sysexits.h>
 
-#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
@@ -12,7 +11,6 @@
 #include <string>
 #include <thread>
 #include <utility>
-#include <vector>
 
 #include "base/pause_point.hpp"
 #include "farheap/farheap.hpp"
@@ -111,120 +109,6 @@ TEST_F(PlainPointersTest, SoItDoesBesideManyMovesOfOwningFields) {
   wait_until([&] { return !core(heap()).barrier().is_running(); });
   index().erase(1);
   EXPECT_FALSE(dangles_after_a_crash("test"));
-}
-
-/// Its list of held erasures is full at about 4,700.
-class LongListTest : public PlainPointersTest {
- protected:
-  static constexpr int kMany = 8000;
-
-  /// Runs the barrier that the background would start so much later, just after a free.
-  void run_barrier_in(Duration time) {
-    runtime::CoreHeap& own = core(heap());
-    for (bool has_started = false; !has_started;) {
-      own.engine().background().call([&] {
-        has_started = !own.barrier().is_running();
-        if (!has_started) return;
-        own.barrier().note_plain_free();
-        own.barrier().start_unasked(Clock::now() + time);
-      });
-      wait_until([&] { return !own.barrier().is_running(); });
-    }
-  }
-  /// However slowly the test runs, this free stays young, and nothing that is set aside falls due.
-  void free_far_ahead(Ptr<int> pointer) {
-    run_barrier_in(1h);
-    pointer.free();
-    run_barrier_in(1h);
-  }
-  std::vector<Ptr<int>> free_many() {
-    std::vector<Ptr<int>> pointers(kMany);
-    for (Ptr<int>& pointer : pointers) pointer = heap().make<int>(7);
-    free_far_ahead(store_new_object(heap()));
-    for (const Ptr<int> pointer : pointers) pointer.free();
-    skip({});
-    return pointers;
-  }
-};
-
-TEST_F(LongListTest, OfMarksAndOwnedObjectsSavesNoYoungFree) {
-  auto jobs = heap().root<Queue<Owner>>("jobs");
-  auto done = heap().root<Queue<Owner>>("done");
-  for (int job = 0; job < kMany; ++job) jobs.push_back({make_unique<int>(heap(), job)});
-  free_far_ahead(store_new_object(heap()));
-  for (int job = 0; job < kMany; ++job) {
-    auto popped = jobs.pop_front();
-    if (job % 4 == 0) done.push_back(std::move(*popped));
-  }
-  skip({});
-  EXPECT_FALSE(dangles_after_a_crash("test"));
-}
-
-TEST_F(LongListTest, OfFreesSavesNone) {
-  const Ptr<Owner> owner = heap().make<Owner>(make_unique<int>(heap(), 7));
-  const std::vector<Ptr<int>> pointers = free_many();
-  owner.free();
-  for (int more = 0; more < kMany; ++more) heap().make<int>(more).free();
-  skip({});
-  const Heap successor = take_over("test");
-  EXPECT_TRUE(std::ranges::all_of(pointers, &Ptr<int>::exists));
-  EXPECT_EQ(owner.load().owned.load(), 7);
-}
-
-TEST_F(LongListTest, OfFreesHidesTheirObjectsUntilAFlushSavesThem) {
-  const std::vector<Ptr<int>> pointers = free_many();
-  const ObjectSpace objects = heap().objects();
-  EXPECT_FALSE(read_part(objects, pointers[0].key(), 0, 1));
-  objects.put(pointers[1].key(), "back");
-  objects.evict(pointers[1].key());
-  pointers[2].free();
-  EXPECT_EQ(std::ranges::count_if(pointers, &Ptr<int>::exists), 1);
-  heap().flush();
-  const Heap successor = take_over("test");
-  EXPECT_EQ(successor.objects().count(), 1U);
-  EXPECT_TRUE(pointers[1].exists());
-}
-
-TEST_F(LongListTest, OfFreesHidesThemFromAScanThatHasBegun) {
-  std::vector<Ptr<int>> pointers(kMany);
-  for (Ptr<int>& pointer : pointers) pointer = heap().make<int>(7);
-  close_heap();
-  ObjectScan scan = heap().objects().scan();
-  ASSERT_TRUE(scan.next());
-  for (const Ptr<int> pointer : pointers) pointer.free();
-  skip({});
-  EXPECT_FALSE(scan.next());
-}
-
-TEST_F(LongListTest, OfFreesIsSavedInTimeThoughTheProgramNeverStopsFreeing) {
-  const Ptr<int> late = heap().make<int>(1);
-  free_many();
-  run_barrier_in(2h);
-  late.free();
-  run_barrier_in(3h);
-  const Heap successor = take_over("test");
-  EXPECT_EQ(successor.objects().count(), 1U);
-  EXPECT_TRUE(late.exists());
-}
-
-// These two pass while their bugs show: journal/deferred-frees.md.
-TEST_F(LongListTest, KnownBugOfScatteredFreesSavesAYoungFree) {
-  free_far_ahead(store_new_object(heap()));
-  for (std::uint64_t run = 1; run <= kMany; ++run)
-    heap().objects().erase_last(ObjectId{0, run << 20}.key());
-  for (int tick = 0; tick < 3; ++tick) run_barrier_in(1h), skip({});
-  EXPECT_TRUE(dangles_after_a_crash("test"));
-}
-
-TEST_F(LongListTest, KnownBugOfMarksSavesTheYoungFreeOfAnOwner) {
-  const Ptr<Owner> owner = heap().make<Owner>(make_unique<int>(heap(), 7));
-  auto jobs = heap().root<Queue<Owner>>("jobs");
-  for (int job = 0; job < kMany; ++job) jobs.push_back({make_unique<int>(heap(), job)});
-  free_far_ahead(store_new_object(heap()));
-  owner.free();
-  while (const auto job = jobs.pop_front()) job->owned.load();
-  for (int tick = 0; tick < 3; ++tick) run_barrier_in(1h), skip({});
-  EXPECT_TRUE(dangles_after_a_crash("test"));
 }
 
 TEST_F(PlainPointersTest, AFreeIsSavedThoughTheProgramNeverFlushes) {

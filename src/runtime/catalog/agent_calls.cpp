@@ -13,7 +13,6 @@
 #include "base/pause_point.hpp"
 #include "runtime/catalog/catalog.hpp"
 #include "runtime/catalog/whole_reads.hpp"
-#include "runtime/formats/object_keys.hpp"
 #include "runtime/interface/open_heap.hpp"
 #include "runtime/interface/pending.hpp"
 #include "runtime/interface/traces.hpp"
@@ -138,16 +137,14 @@ class AgentCalls {
     Pending<client::AgentPage> page;
   };
 
-  // A server would skip a key that an imported heap has lost, and show an object whose free is
-  // deferred. A read knows of both.
+  // A server would skip a key that an imported heap has lost. A read knows whether it is there.
   bool must_run_here(const Work& work) const {
     const InheritedLosses& losses = space_.heap().catalog().inherited_losses();
     const auto may_be_lost = [&](const std::string& key) {
       return losses.affect(space_.id(), key, /*is_mirrored=*/false);
     };
-    if (local_ == nullptr || work.was_handed_back || work.keys.empty()) return false;
-    return (space_.id() == kObjectsContainer && space_.heap().has_deferred_frees()) ||
-           (losses.affect(space_.id()) && std::ranges::any_of(work.keys, may_be_lost));
+    return local_ != nullptr && !work.was_handed_back && losses.affect(space_.id()) &&
+           std::ranges::any_of(work.keys, may_be_lost);
   }
 
   void send(Work work) {

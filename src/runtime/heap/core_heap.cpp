@@ -210,9 +210,9 @@ bool CoreHeap::has_told_of_loss() {
 
 bool CoreHeap::was_fenced_with_unsaved_writes() {
   wait_until([this] { return !barrier_.is_running(); });
-  bool unsaved = has_deferred_frees() || std::ranges::any_of(spaces_.all(), [](const auto& space) {
-                   return space->is_flushed() && space->drop_gate().unsaved_drops() != 0;
-                 });
+  bool unsaved = std::ranges::any_of(spaces_.all(), [](const auto& space) {
+    return space->is_flushed() && space->drop_gate().unsaved_drops() != 0;
+  });
   for_each_resident([&](const Entry& entry) {
     const auto& owner =
         static_cast<CoreSpace&>(engine_->store().owner_of(entry));  // NOLINT(*-downcast)
@@ -441,15 +441,6 @@ void CoreHeap::refuse_free() {
       "open them again, and repeat what was not flushed",
       name_))));
   std::rethrow_exception(outbox_.failure());
-}
-
-bool CoreHeap::is_of_objects(const SavedContainer& container) const {
-  return static_cast<const CoreSpace&>(container).id() == kObjectsContainer;  // NOLINT(*-downcast)
-}
-
-bool CoreHeap::try_hold_again(const ListedObject& erasure) {
-  auto& objects = static_cast<CoreSpace&>(*erasure.container);  // NOLINT(*-downcast)
-  return objects.try_hold_again(erasure.key, erasure.serial);
 }
 
 bool CoreHeap::has_held_frees() const {

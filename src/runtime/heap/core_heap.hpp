@@ -15,7 +15,6 @@
 #include "client/heap_session.hpp"
 #include "farheap/heap.hpp"
 #include "runtime/engine.hpp"
-#include "runtime/formats/object_keys.hpp"
 #include "runtime/heap/core_space.hpp"
 #include "runtime/heap/fetcher.hpp"
 #include "runtime/heap/foreign_objects.hpp"
@@ -99,11 +98,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
     foreign_objects_.note_new_objects(lowest_number);
   }
   void note_plain_free(std::uint64_t number, PlainFree kind) override;
-  bool has_deferred_frees() override { return barrier_.deferred_frees().any(); }
-  /// Whether this object is freed, though it has no entry and the pool still has it.
-  bool is_deferred_free(protocol::ContainerId container, std::string_view key) {
-    return container == kObjectsContainer && barrier_.deferred_frees().contains(key);
-  }
   bool must_keep(std::uint64_t number) const override {
     return foreign_pointers_.must_keep(number);
   }
@@ -239,8 +233,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   std::function<Unlinks()> save_unlinks_elsewhere() override;
   bool must_keep_any() const override { return foreign_pointers_.must_keep_any(); }
   [[noreturn]] void refuse_free() override;
-  bool is_of_objects(const SavedContainer& container) const override;
-  bool try_hold_again(const ListedObject& erasure) override;
   std::shared_ptr<void> keep_alive() override { return shared_from_this(); }
   std::shared_ptr<client::HeapSession> attach(const HeapOptions& options,
                                               std::optional<protocol::HeapId> reads_other_than);

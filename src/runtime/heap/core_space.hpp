@@ -209,8 +209,6 @@ class CoreSpace final : public Space, public SavedContainer {
   }
   HashRoster& roster() { return roster_; }
   bool has_held_erasures() const;
-  /// As `Barrier::Host`. The caller lists the erasure.
-  bool try_hold_again(std::string_view key, std::uint32_t serial);
   void on_erasure_released() override;
   /// Whether it could be forgotten, if it has no handle.
   bool is_idle();
@@ -338,7 +336,6 @@ class CoreSpace final : public Space, public SavedContainer {
   void move_to(WritePin& pin, Entry& fresh, std::uint64_t hash);
   /// Waits briefly if a barrier's lists are long.
   void wait_to_list();
-  void prepare_to_hold(WritePin& pin);
   void cancel_hold(Entry& entry);
   void save_if_requested(Entry& entry);
   void tell_change_watches_slowly(const Entry& entry) noexcept;

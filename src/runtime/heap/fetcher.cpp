@@ -112,8 +112,7 @@ void Fetcher::prepare(Fetch& fetch, CoreSpace& space, const Wanted& object, cons
 bool Fetcher::is_ruled_out(Fetch& fetch) {
   const CoreSpace& space = *fetch.space;
   const bool is_absent = store_.evicted.rules_out(store_.record_of(space.index()), fetch.hash) ||
-                         space.drop_gate().unsaved_drops() != 0 ||
-                         heap_.is_deferred_free(fetch.container, fetch.key);
+                         space.drop_gate().unsaved_drops() != 0;
   if (!is_absent || heap_.outbox().has_failed()) return false;
   fetch.kind.store(FetchKind::kRuledOut, std::memory_order_relaxed);
   return true;

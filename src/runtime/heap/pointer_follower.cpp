@@ -94,8 +94,7 @@ bool PointerFollower::try_index(CoreSpace& objects, const Guess& guess, protocol
                           .departures = departures_.get(),
                           .hash = guess.hash};
   const bool is_latest = objects.admits(entry) && is_fresh(answer, objects.drop_gate()) &&
-                         reader_.has_named_since(server, guess.hash, asked) &&
-                         !objects.heap().is_deferred_free(objects.id(), entry.key());
+                         reader_.has_named_since(server, guess.hash, asked);
   if (!is_latest || !home.insert(index.content_of(entry, guess.hash))) return false;
   objects.count_resident(objects.counters(Scheduler::pins()), entry);
   if (guess.skips_probation) home.ghosts().forget(guess.hash);

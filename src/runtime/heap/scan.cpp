@@ -192,7 +192,7 @@ bool Scan::confirm(std::string_view value) {
 }
 
 bool Scan::is_current(std::string_view remote_key) const {
-  if (!page_age_ || space_.heap().is_deferred_free(space_.id(), remote_key)) return false;
+  if (!page_age_) return false;
   Provenance page{page_age_->moment, Provenance::Slot::kUnused};
   if (page_age_->version != space_.version()) {
     page.slot = Provenance::Slot::kEmpty;

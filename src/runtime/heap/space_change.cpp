@@ -395,7 +395,9 @@ void CoreSpace::erase(WritePin& pin) {
   pin.mark_changed();
 }
 
-void CoreSpace::prepare_to_hold(WritePin& pin) {
+void CoreSpace::erase_last(WritePin& pin) {
+  if (temporary_) return erase(pin);
+  if (!pin.exists_ && !pin.changed_) return;
   Entry& entry = pin.table_->entry(pin.slot_);
   check_no_reader(pin);
   // Until the erasure goes out, a crash brings the object back, and it must not come back older.
@@ -407,23 +409,6 @@ void CoreSpace::prepare_to_hold(WritePin& pin) {
   forget_old_value(pin);
   count_references(1);
   ++counters(*pin.table_).erasures_held;
-}
-
-bool CoreSpace::try_hold_again(std::string_view key, std::uint32_t serial) {
-  WritePin pin = overwrite(key, std::nullopt, Access::kOnce);
-  if (pin.exists_) return false;
-  prepare_to_hold(pin);
-  Entry& entry = pin.table_->entry(pin.slot_);
-  entry.ticket = serial;
-  entry.change_locked(State::kHeld, 0);
-  return true;
-}
-
-void CoreSpace::erase_last(WritePin& pin) {
-  if (temporary_) return erase(pin);
-  if (!pin.exists_ && !pin.changed_) return;
-  prepare_to_hold(pin);
-  Entry& entry = pin.table_->entry(pin.slot_);
   PinTable::AnnouncedFree& announced = Scheduler::pins().announced_free();
   const bool is_plain_free = id() == kObjectsContainer && announced.object.heap == heap_.id() &&
                              announced.object.key() == entry.key();
@@ -483,8 +468,6 @@ void CoreSpace::show_to_change_watches(const Entry& entry) {
 void CoreSpace::count_new_object(const PinTable& pins, const Resident& resident) {
   count_resident(counters(pins), *resident.entry);
   roster_.add(resident.hash);
-  if (heap_.is_deferred_free(id(), resident.entry->key())) [[unlikely]]
-    heap_.barrier().deferred_frees().cancel(resident.entry->key());
 }
 
 // The usual ones are counted together.

@@ -3,8 +3,7 @@
 //
 // A key changes in two ways only. A write, an erasure, a free and a group all go through its entry,
 // which takes the key's slot and stays until the pool has the change. A drop changes every key at
-// once, and the pool hears of it later. Paths that carry objects also ask `is_deferred_free`, since
-// the entries of a long list of frees leave early.
+// once, and the pool hears of it later.
 #pragma once
 
 #include <cstdint>

@@ -118,10 +118,7 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   virtual void note_new_objects(std::uint64_t lowest_number) = 0;
   /// Just before the caller's `erase_last` of an object that it frees through such a pointer.
   virtual void note_plain_free(std::uint64_t number, PlainFree kind) = 0;
-  /// Whether the pool may have freed objects that are not resident.
-  virtual bool has_deferred_frees() = 0;
-  /// Whether a plain free must be dropped, since another heap has lost writes that it had to
-  /// follow.
+  /// Whether such a free must be dropped, since another heap has lost writes that it had to follow.
   virtual bool must_keep(std::uint64_t number) const = 0;
   /// Whether another heap may hold such pointers.
   virtual bool has_other_holders() const = 0;

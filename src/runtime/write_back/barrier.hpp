@@ -29,7 +29,6 @@
 #include "runtime/interface/guard_waits.hpp"
 #include "runtime/interface/plain_free.hpp"
 #include "runtime/memory/pin_table.hpp"
-#include "runtime/write_back/deferred_frees.hpp"
 #include "runtime/write_back/dirty_pass.hpp"
 #include "runtime/write_back/flush.hpp"
 #include "runtime/write_back/held_erasures.hpp"
@@ -69,10 +68,6 @@ class Barrier {
     virtual bool must_keep(std::uint64_t number) const = 0;
     /// Fences the heap, because a free that must be dropped cannot be.
     [[noreturn]] virtual void refuse_free() = 0;
-    /// Whether it is the container of the objects that pointers lead to.
-    virtual bool is_of_objects(const SavedContainer& container) const = 0;
-    /// Gives a deferred erasure an entry. False if the object has been written again.
-    virtual bool try_hold_again(const ListedObject& erasure) = 0;
     virtual std::shared_ptr<void> keep_alive() = 0;
   };
 
@@ -99,7 +94,6 @@ class Barrier {
     if (!has_new_plain_free_) has_new_plain_free_ = true;
   }
   bool has_had_plain_free() const { return has_had_plain_free_; }
-  DeferredFrees& deferred_frees() { return deferred_; }
   /// This container's held erasures go only when the others of their barrier are saved.
   void release_after_others(const SavedContainer& container) { released_last_ = &container; }
   /// Call it after a change outside any group, once a barrier that starts would save it.
@@ -189,22 +183,13 @@ class Barrier {
   void save_heap(Round& round);
   void admit_those_behind_ended_clears();
   void set_aside(std::deque<ObjectList>& erasures, Instant now);
-  void give_back(std::deque<ObjectList>& erasures);
-  void drop_those_to_keep(const ObjectList& erasures);
+  void follow_other_heaps(const std::deque<ObjectList>& erasures);
   void await_unlinks_elsewhere();
-  bool try_drop_erasure(const ListedObject& erasure, FunctionRef<void()> before_dropping);
-  /// It also releases the deferred frees of these ages.
-  void release(std::deque<ObjectList>& erasures, std::span<const DeferredFrees::Age> ages);
+  bool try_drop_erasure(const ListedObject& erasure);
+  void release(std::deque<ObjectList>& erasures);
   std::int64_t most_held_bytes() const;
   bool is_worth_its_cost(Duration held_for) const;
   bool has_young_plain_free(Instant now) const;
-
-  // In barrier_deferring.cpp.
-  /// Shortens these lists and `set_aside_`, and returns the bytes of all that must stay.
-  std::int64_t shorten(std::deque<ObjectList>& young, ObjectList& going);
-  bool try_defer(const ListedObject& erasure, DeferredFrees::Age age);
-  void check_deferred_may_go(DeferredFrees::Age age);
-  void release_deferred(DeferredFrees::Age age, ObjectList& batch);
 
   const ProcessMark process_;
   Host& host_;
@@ -226,7 +211,6 @@ class Barrier {
   HeldErasures held_;
   /// They came after a clear that has yet to remove its entries, which may point to their objects.
   HeldErasures behind_clears_;
-  DeferredFrees deferred_{store_.arena};
   std::mutex admitting_mutex_;
   const SavedContainer* released_last_ = nullptr;
   PlainWrites plain_writes_;
@@ -242,10 +226,6 @@ class Barrier {
   /// Held erasures among which a plain free was young. They count as `held_`'s bytes.
   std::deque<ObjectList> set_aside_;
   Instant set_aside_until_;
-  /// Null unless there are deferred frees.
-  SavedContainer* deferred_from_ = nullptr;
-  /// Too much has stayed after `shorten`, so only a whole barrier can make room.
-  bool is_shortening_vain_ = false;
   std::uint64_t copied_at_last_barrier_ = 0;
 
   alignas(kCacheLineBytes) ListedBytes listed_;

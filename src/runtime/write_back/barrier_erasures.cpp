@@ -2,11 +2,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <mutex>
 #include <ranges>
-#include <span>
 #include <utility>
 
 #include "base/pause_point.hpp"
@@ -56,14 +54,17 @@ void Barrier::save_heap(Round& round) {
   std::deque<ObjectList> erasures = held_.take();
   held_since_ = Instant::max();
   // If it fails, a later barrier must take them up.
-  const absl::Cleanup unless_released = [&] { give_back(erasures); };
+  const absl::Cleanup give_back = [&] {
+    for (ObjectList& list : erasures) {
+      while (!list.empty()) held_.add(list.pop(), 0);
+    }
+  };
   if (round.unasked_at) {
     const Instant now = std::max(*round.unasked_at, Clock::now());
     if (had_new_plain_free || has_new_plain_free_) plain_free_at_ = now;
     if (has_young_plain_free(now)) return set_aside(erasures, now);
   }
   plain_free_at_.reset();
-  is_shortening_vain_ = false;
   for (ObjectList& list : set_aside_ | std::views::reverse) {
     if (!list.empty()) erasures.emplace_front(held_.account()).swap(list);
   }
@@ -80,61 +81,48 @@ void Barrier::save_heap(Round& round) {
     pause_point("flush.queued");
     wait_until_saved();
     pause_point("flush.saved");
-    if (erasures.front().empty() && !deferred_.any()) return;
-    release(erasures, std::array{DeferredFrees::Age::kSetAside, DeferredFrees::Age::kYoung});
+    if (erasures.front().empty()) return;
+    if (has_had_plain_free_) follow_other_heaps(erasures);
+    release(erasures);
   });
   plain_writes_.finish_barrier();
   copied_at_last_barrier_ = outbox_.copied_bytes();
 }
 
-void Barrier::give_back(std::deque<ObjectList>& erasures) {
-  for (ObjectList& list : erasures) {
-    while (!list.empty()) held_.add(list.pop(), 0);
-  }
-}
-
-// They take the place of those that were set aside before, which go now. Nothing that must follow a
-// free is released ahead of it, since all that was held moves together, but for what `shorten` lets
-// go.
+// They take the place of those that were set aside before, which go now. What follows a free is
+// never released ahead of it, since all that was held moves together.
 void Barrier::set_aside(std::deque<ObjectList>& erasures, Instant now) {
-  static constexpr std::array kOlder{DeferredFrees::Age::kSetAside};
-  ObjectList going(held_.account());
-  if (2 * (held_.bytes() + deferred_.bytes()) >= most_held_bytes())
-    is_shortening_vain_ = 4 * shorten(erasures, going) >= 3 * most_held_bytes();
   const bool is_due = now >= set_aside_until_;
   if (is_due) {
     erasures.swap(set_aside_);
     set_aside_until_ = now + kTimeToUnlink;
-  } else {
-    give_back(erasures);
   }
-  erasures.emplace_back(held_.account()).swap(going);
-  const bool has_older = is_due && deferred_.any(kOlder[0]);
-  if (has_older || !std::ranges::all_of(erasures, &ObjectList::empty)) {
-    save_writes({Scope::kWrites});
-    release(erasures, std::span(kOlder).first(has_older ? 1 : 0));
-    copied_at_last_barrier_ = outbox_.copied_bytes();
-  } else {
-    // An attachment may have started this barrier, to be rid of what it keeps in memory.
-    host_.flush_attachments();
-  }
-  if (is_due) deferred_.set_young_aside();
+  // An attachment may have started this barrier, to be rid of what it keeps in memory.
+  if (!is_due || std::ranges::all_of(erasures, &ObjectList::empty))
+    return host_.flush_attachments();
+  save_writes({Scope::kWrites});
+  follow_other_heaps(erasures);
+  release(erasures);
+  copied_at_last_barrier_ = outbox_.copied_bytes();
 }
 
 // What an object owned is freed, counted and marked by other erasures, which cannot all be found.
 // So such a free is dropped as a crash would drop it: with all that follows.
-void Barrier::drop_those_to_keep(const ObjectList& erasures) {
-  if (!has_had_plain_free_ || !host_.must_keep_any()) return;
+void Barrier::follow_other_heaps(const std::deque<ObjectList>& erasures) {
+  await_unlinks_elsewhere();
+  if (!host_.must_keep_any()) return;
   std::size_t dropped = 0;
-  for (const ListedObject& erasure : erasures.objects()) {
-    if (erasure.free == PlainFree::kNone ||
-        !host_.must_keep(Stored<std::uint64_t>::load(erasure.key))) {
-      continue;
+  for (const ObjectList& list : erasures) {
+    for (const ListedObject& erasure : list.objects()) {
+      if (erasure.free == PlainFree::kNone ||
+          !host_.must_keep(Stored<std::uint64_t>::load(erasure.key))) {
+        continue;
+      }
+      if (erasure.free == PlainFree::kWithOwned) host_.refuse_free();
+      const auto try_drop = [&] { return try_drop_erasure(erasure); };
+      if (!try_drop()) wait_for_guard(try_drop);
+      if (++dropped % kEntriesPerTurn == 0) yield();
     }
-    if (erasure.free == PlainFree::kWithOwned) host_.refuse_free();
-    const auto try_drop = [&] { return try_drop_erasure(erasure, [] {}); };
-    if (!try_drop()) wait_for_guard(try_drop);
-    if (++dropped % kEntriesPerTurn == 0) yield();
   }
 }
 
@@ -160,7 +148,7 @@ void Barrier::await_unlinks_elsewhere() {
 
 // The pool has the object as it was when it was freed, so the next read finds it there. False if
 // the entry is pinned.
-bool Barrier::try_drop_erasure(const ListedObject& erasure, FunctionRef<void()> before_dropping) {
+bool Barrier::try_drop_erasure(const ListedObject& erasure) {
   const SavedContainer& container = *erasure.container;
   const std::uint64_t hash = container.hash(erasure.key);
   const HazardScope hazard(Scheduler::pins().lookup_slot());
@@ -171,19 +159,13 @@ bool Barrier::try_drop_erasure(const ListedObject& erasure, FunctionRef<void()> 
     entry->change_locked(0, State::kWriter);
     return true;
   }
-  before_dropping();
   store_.evicted.note_leaving(store_.record_of(entry->space()), hash);
   store_.log.note_waste(*entry, entry->bytes());
   store_.drop(*entry, hash);
   return true;
 }
 
-void Barrier::release(std::deque<ObjectList>& erasures, std::span<const DeferredFrees::Age> ages) {
-  if (has_had_plain_free_) await_unlinks_elsewhere();
-  for (const DeferredFrees::Age age : ages) check_deferred_may_go(age);
-  for (const ObjectList& list : erasures) drop_those_to_keep(list);
-  for (const DeferredFrees::Age age : ages)
-    release_deferred(age, erasures.emplace_back(held_.account()));
+void Barrier::release(std::deque<ObjectList>& erasures) {
   ObjectList last(listed_);
   for (ObjectList& list : erasures) save_listed(list, State::kHeld, nullptr, &last);
   wait_until_saved();
@@ -251,8 +233,7 @@ bool Barrier::tick(Instant now) {
     held_.take();
     set_aside_.clear();
   }
-  if (held_.bytes() == 0 && (!deferred_.any() || outbox_.has_failed()))
-    return behind_clears_.bytes() != 0;
+  if (held_.bytes() == 0) return behind_clears_.bytes() != 0;
   if (held_since_ == Instant::max()) {
     held_since_ = now;
     next_look_ = now + kShortestHold;
@@ -262,12 +243,11 @@ bool Barrier::tick(Instant now) {
   const bool awaits_unlinks = has_young_plain_free(now);
   const int barriers_to_release = awaits_unlinks || !set_aside_.empty() ? 2 : 1;
   const bool is_due = looks && is_worth_its_cost(barriers_to_release * (now - held_since_));
-  const bool is_full = held_.bytes() + deferred_.bytes() >= most_held_bytes();
-  if ((is_full && (!awaits_unlinks || is_shortening_vain_)) ||
+  if (held_.bytes() >= most_held_bytes() ||
       (is_due && awaits_unlinks &&
        outbox_.copied_bytes() - copied_at_last_barrier_ >= kMostBytesBehindPlainFree)) {
     request(Scope::kEverything);
-  } else if (is_full || (is_due && (!awaits_unlinks || now >= set_aside_until_))) {
+  } else if (is_due && (!awaits_unlinks || now >= set_aside_until_)) {
     start_unasked(now);
   }
   return true;
