@@ -103,3 +103,5 @@ It also read the rows above that say **Mended**, which their author's changes ha
 | `LoadMeter.FewMisses*`, two `ServerDeal` tests | A fixture, and a new name | As strict. The values are the same. |
 | `Release06Frames.*`, `OldLeader.*`, `OldServers.*`, `Simulator.Translates*`, and single tests of a peer of 0.6 | Deleted | They were of deleted code. The bytes of a stored allowance are now in `AllowanceOnDisk`. The simulator still runs those modes with no translator, and `RefusedClose` still has an owner with no lifeline. |
 | `tests/upgrade/in-steps` and `published` | 0.6 is refused, and the old standby is of 0.7. | As strict. CI runs neither, so it tests only the accepting end's refusal of an old peer. `published` passed once against 0.7.0, and `in-steps` was not run. |
+
+`UnreadValue.KnownBugIsNotSearchedForThoughWritesWait` became `IsSearchedForAsSoonAsWritesWait` with its fix, after that reading.

@@ -57,4 +57,5 @@ Both original scripts held, and so did 3 million reads beside the frees. But wit
 | [Objects with shared fields](bugs/freeing-many-objects-with-shared-fields-dangles-after-a-crash.md) | Dangling pointers | The old bug |
 
 So it narrowed a wrong answer, which a program can avoid by erasing its pointers first, and brought in a loss. The wrong guess was rule 1: that a barrier can tell which erasures may need marks. It knew that only of plain frees.
+A draft that kept marks behind every free with owning fields made the first script hold. There was no time to test it further.
 It also put a second question beside the one check of freshness, in four places. The next attempt should let nothing overtake a free, and make the list itself cheap.
