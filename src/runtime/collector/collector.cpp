@@ -26,9 +26,7 @@ constexpr std::uint32_t kMostUnpaidNotes = 512;
 
 }  // namespace
 
-Collector::Collector(OpenHeap& heap) : heap_(heap), notes_(heap.space(kNotesContainer, "")) {
-  heap.erase_after_others(notes_);
-}
+Collector::Collector(OpenHeap& heap) : heap_(heap), notes_(heap.space(kNotesContainer, "")) {}
 
 void Collector::start_pass() {
   if (program_hides_pointers()) return;

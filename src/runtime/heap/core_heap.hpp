@@ -79,7 +79,6 @@ class CoreHeap final : public OpenHeap, public Job, public Backlog, private Barr
   void precede_all_with(client::WriteBatch writes) override {
     outbox_.precede_all_with(std::move(writes));
   }
-  void erase_after_others(Space& space) override { barrier_.release_after_others(core_of(space)); }
   bool is_pool_behind() const override {
     return !outbox_.has_room(Saver::kEviction) || !outbox_.has_room(Saver::kCaller);
   }

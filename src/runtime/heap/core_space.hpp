@@ -208,6 +208,7 @@ class CoreSpace final : public Space, public SavedContainer {
     return scans_only_used_shards_ && ((used_shards_ >> (shard % 64)) & 1) == 0;
   }
   HashRoster& roster() { return roster_; }
+  int erasure_turn() const override;
   bool has_held_erasures() const;
   void on_erasure_released() override;
   /// Whether it could be forgotten, if it has no handle.

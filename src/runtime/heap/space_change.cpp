@@ -395,6 +395,12 @@ void CoreSpace::erase(WritePin& pin) {
   pin.mark_changed();
 }
 
+// A mark covers a count until the holder's erasure is saved, and a note outlasts all that it lists.
+int CoreSpace::erasure_turn() const {
+  if (id() == kNotesContainer) return 2;
+  return id() == kMarksContainer ? 1 : 0;
+}
+
 void CoreSpace::erase_last(WritePin& pin) {
   if (temporary_) return erase(pin);
   if (!pin.exists_ && !pin.changed_) return;

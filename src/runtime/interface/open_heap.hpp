@@ -99,8 +99,6 @@ class OpenHeap : public std::enable_shared_from_this<OpenHeap>, private HeapGate
   virtual void end_batch() = 0;
   /// Has these writes saved before any other is sent, and only if one is.
   virtual void precede_all_with(client::WriteBatch writes) = 0;
-  /// This container's `erase_last` calls take effect only after the others of their flush.
-  virtual void erase_after_others(Space& space) = 0;
   /// Then a write that needs new room, or that must be saved first, may have to wait.
   virtual bool is_pool_behind() const = 0;
   /// Once, before any write. `mirrors_serve` says whether they can stand in for a lost shard.

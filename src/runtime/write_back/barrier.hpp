@@ -94,8 +94,6 @@ class Barrier {
     if (!has_new_plain_free_) has_new_plain_free_ = true;
   }
   bool has_had_plain_free() const { return has_had_plain_free_; }
-  /// This container's held erasures go only when the others of their barrier are saved.
-  void release_after_others(const SavedContainer& container) { released_last_ = &container; }
   /// Call it after a change outside any group, once a barrier that starts would save it.
   void note_plain_write() {
     if (!plain_writes_.any_since_barrier_began()) [[unlikely]]
@@ -174,9 +172,10 @@ class Barrier {
   void save_some_moved(ObjectList& later);
   void save_leftovers(const Flush& wanted, ObjectList& unsaved);
   void warm(const ObjectList& list) const;
-  /// It moves those of `released_last_` to `put_off`, if that is given.
+  /// It moves those whose `erasure_turn` is after `turn` to `put_off`, if that is given.
   void save_listed(ObjectList& list, std::uint32_t wanted_state,
-                   const TrySaveHeld& try_save_held = nullptr, ObjectList* put_off = nullptr);
+                   const TrySaveHeld& try_save_held = nullptr, ObjectList* put_off = nullptr,
+                   int turn = 0);
   bool try_save_listed(const ListedObject& object, std::uint32_t wanted_state);
 
   // In barrier_erasures.cpp.
@@ -212,7 +211,6 @@ class Barrier {
   /// They came after a clear that has yet to remove its entries, which may point to their objects.
   HeldErasures behind_clears_;
   std::mutex admitting_mutex_;
-  const SavedContainer* released_last_ = nullptr;
   PlainWrites plain_writes_;
   std::atomic<bool> has_had_plain_free_{false};
   /// Since the last tick.

@@ -166,12 +166,15 @@ bool Barrier::try_drop_erasure(const ListedObject& erasure) {
 }
 
 void Barrier::release(std::deque<ObjectList>& erasures) {
-  ObjectList last(listed_);
-  for (ObjectList& list : erasures) save_listed(list, State::kHeld, nullptr, &last);
-  wait_until_saved();
-  if (last.empty()) return;
-  save_listed(last, State::kHeld);
-  wait_until_saved();
+  std::size_t next = 0;
+  for (int turn = 0;; ++turn) {
+    ObjectList& later = erasures.emplace_back(held_.account());
+    for (; next + 1 < erasures.size(); ++next)
+      save_listed(erasures[next], State::kHeld, nullptr, &later, turn);
+    wait_until_saved();
+    pause_point("flush.erased");
+    if (later.empty()) return;
+  }
 }
 
 std::uint32_t Barrier::hold_erasure(SavedContainer& container, std::string_view key, PlainFree free,

@@ -116,12 +116,12 @@ void Barrier::warm(const ObjectList& list) const {
 
 // Objects that are being written go to the back. Only when all that are left are, it waits for one.
 void Barrier::save_listed(ObjectList& list, std::uint32_t wanted_state,
-                          const TrySaveHeld& try_save_held, ObjectList* put_off) {
+                          const TrySaveHeld& try_save_held, ObjectList* put_off, int turn) {
   const auto try_first = [&] { return try_save_listed(list.objects().front(), wanted_state); };
   for (std::size_t done = 0, busy = 0; !list.empty(); ++done) {
     if (done % kEntriesPerTurn == kEntriesPerTurn - 1) yield();
     if (done % kObjectsToWarm == 0) warm(list);
-    if (put_off != nullptr && list.objects().front().container == released_last_) {
+    if (put_off != nullptr && list.objects().front().container->erasure_turn() > turn) {
       put_off->push(list.pop());
       busy = 0;
       continue;

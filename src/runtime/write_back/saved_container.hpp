@@ -18,6 +18,8 @@ class SavedContainer : public EntryOwner {
   virtual std::uint64_t hash(std::string_view key) const = 0;
   /// Whether a barrier for the whole heap should save this container's entries.
   virtual bool is_flushed() const = 0;
+  /// Its held erasures go only when their barrier has saved those of every earlier turn.
+  virtual int erasure_turn() const { return 0; }
 
   /// Copies a pinned entry to the outbox.
   virtual void save(Entry& entry, std::uint64_t hash, Saver saver, bool only_if_dirty) = 0;
