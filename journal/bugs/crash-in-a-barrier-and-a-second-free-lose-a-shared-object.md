@@ -8,8 +8,11 @@ That freed 88 to 480 of the profiles, though their users still owned them. It sh
 **Cause,** from reading. A profile's lowered count is saved with the barrier's writes. The erasures of the session and of the profile's mark are then released together, and reach their shards in any order.
 So the pool can have a session whose field the count does not cover, and no mark. `OwnerMarks::before_flush` can also settle a mark whose holder's erasure waits for the next barrier.
 
-**A fix to try.** Release the erasures of marks last, as the notes of groups' frees are. Settle only marks whose changes closed before the barrier took its list.
+**Fix.** A barrier releases its erasures in turns, and each is saved before the next: first all others, then marks, then the collector's notes. The turn follows from the container, so the collector no longer asks for its own.
+The script then held through 40 crashes, in one run.
 
-**Fix.** None yet, and none was attempted.
+**Still open.** The second cause, which needs a free on another thread between the barrier's taking of its list and its settling of marks. It was never seen, and has no test. To try: settle only marks whose changes closed before the list was taken.
 
-**Test.** `tests/known_bugs/crash-in-a-barrier-and-a-second-free-lose-a-shared-object`, which is expected to fail. It runs only if it is named.
+**Test.** `OwnerMarksTest.AMarkIsErasedOnlyOnceTheFreesOfItsFlushAreSaved`, which fails without the fix.
+
+**Cost.** One more round trip, in a barrier that erases marks. It was not measured.
