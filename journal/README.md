@@ -17,6 +17,7 @@ Each entry is one decision: the problem, the options with their numbers, what fa
 | What did the rules of 0.7 cost? | [cost-of-the-fixes-0.7](cost-of-the-fixes-0.7.md) |
 | What did the first fixes after 0.7 cost? | [cost-of-the-fixes-0.8](cost-of-the-fixes-0.8.md) |
 | Where does the main job's time go? | [where-the-time-goes](where-the-time-goes.md) |
+| Which goals did the speed work of 0.8 reach? | [speed-0.8](speed-0.8.md) |
 | Where were newcomers' programs slow? | [ordinary-programs](ordinary-programs.md) |
 | What breaks at billions of objects? | [real-size](real-size.md) |
 | What breaks at 4,000 heaps? | [fleet](fleet.md) |

@@ -23,7 +23,8 @@ The other two changes have tests that count the looks, and were not timed. **One
 
 ## The lookup
 
-**It was not shortened, and the goal is missed.** None of the steps above is common enough to move a p99, and the full scenario needs 31 cores, so it was not run.
+**It was not shortened, and the goal is missed.** None of the steps above is common enough to move a p99, and the full scenario needs 31 cores, so it was not run there.
+On an idle machine, runs of 10 s had a p99 of 193 µs in the laboratory, and [176, 158 and 159](speed-0.8.md) with the code that was kept.
 
 | Of a request, in that profile | µs |
 |---|---|

@@ -4,7 +4,7 @@
 
 With flash, [every second after a death was bad](flash.md#figures-before-that), with a p99 of 1 to 97 ms. The goal is twice a bare read's p99 and 200 µs, from 5 s after the death.
 
-All figures are from a shared machine (AMD family 25), whose eight servers share one virtual drive with compilers. The job is `main-job --flash --flash-per-byte 2.9 --data 3200MiB --cap 256MiB --rate failure@2e6`, which is half size. No answer was wrong.
+Except [where stated](#on-an-idle-machine), figures are from a shared machine (AMD family 25), whose eight servers share one virtual drive with compilers. The job is `main-job --flash --flash-per-byte 2.9 --data 3200MiB --cap 256MiB --rate failure@2e6`, which is half size. No answer was wrong.
 
 **The drive serves requests in order, so a miss waits for the bytes ahead of it.** [drive-probe.cpp](drive-probe.cpp) made 20,000 reads of 4 KiB a second, for one second in each row:
 
@@ -33,7 +33,7 @@ Each worker allowed its walks 64 such reads, and its spilling four such writes. 
 
 So a short queue halves the p97, and pacing adds nothing. Reads and writes were not varied apart.
 
-What was built differs in three ways, and was tested but not timed.
+What was built differs in three ways, and was timed only [as a whole](#on-an-idle-machine).
 
 - Only a program's datagram counts as a miss, and it counts for all of the server's workers, for 10 to 20 ms.
 - A walk always gets the read that it needs next, and only reading ahead is held to 32 KiB. With one place for all, promotion could have starved a repair.
@@ -54,6 +54,30 @@ What was built differs in three ways, and was tested but not timed.
 **So the gain at the drive is not shown in the queries' p99.** All three runs had seconds of 4 to 9 ms before the death too. In the pair of whole runs, seconds from 5 s after the death had 299 to 2,471 µs before, and 416 to 1,308 after.
 
 A third of queries have a miss on flash at first, and a sixth later (derived), so their p99 is about the drive's p95, and a trip. That leaves 150 to 300 µs which were not traced. A run makes about as many repeats as reads of flash, and each rests a keeper's own link. The last row tried to avoid that, and was dropped.
+
+## On an idle machine
+
+One run of the probe there, on a family 25:
+
+| Reads a second | p50, µs | p90 | p99 |
+|---|---|---|---|
+| 2,000 | 60 | 82 | 124 |
+| 20,000 | 39 | 60 | 115 |
+| 47,000 | 44 | 69 | 224 |
+| The same, beside 1,820 MB/s of reads | 102 | 168 | 325 |
+| Beside 662 MB/s of writes; 1,667 | 78; 80 | 126; 132 | 221; 220 |
+
+So the goal there is about 440 µs. The laboratory's variants had one run each of `failure@2e6`, and the code that was kept had [three, in turn with 0.7.0](speed-0.8.md).
+
+| From 5 s after the death | The best and worst second's p99, ms |
+|---|---|
+| The laboratory, as it was | 0.52–124 |
+| Its variant "shallow" | 0.39–1,919. One stall of 1.9 s took six seconds to clear, and was not traced. |
+| Its variant "mixed" | 0.38–0.91 |
+| 0.7.0 | 3.6–110, 0.9–60, 3.9–302 |
+| The code that was kept | 0.34–2.1, 4.2–54, 0.8–1.4 |
+
+So at full size the gain does show in the queries, and the goal is still missed. With `--disk` in place of flash, the laboratory's one run had a p99 of 163 µs, and no bad second in 20.
 
 ## What failed
 

@@ -1,10 +1,62 @@
 # Where the main job's time goes
 
-This is the main job at full size, at `84c7ec9a`, on an idle 32-core virtual machine (AMD EPYC, family 25). The pool runs on it too, over loopback. So the "machines" are cores: seven query threads, the background thread and eight servers.
+This is the main job at full size, before the speed work of 0.8 (`84c7ec9a`) and [after it](#after-the-speed-work), on an idle 32-core virtual machine (AMD EPYC, family 25). The pool runs on it too, over loopback. So the "machines" are cores: seven query threads, the background thread and eight servers.
 
 **The process is busy, the servers wait, and no phase has a long tail.** The rate that is asked for, 12 M/s, is half of the limit. The p99 is three to four times its limit, and does not always keep 200 µs. No answer was wrong in any run.
 
 Figures are measured, unless marked *derived* (arithmetic on measured figures) or *estimated*. A list has one figure for each run, and a range is over three runs. [Method](#method) says how, and has the runs that a crowded host spoiled.
+
+## After the speed work
+
+The same probe on the code of `7967b69c`, in three runs at 12 M/s. **The picture has not changed.** The first run's virtual CPUs waited 1.3 s for the host's, and the others' under 0.1. The limits were not measured again, nor were the probe's other two rates. Every later section is from before.
+
+| | Measured | Limit | Ratio |
+|---|---|---|---|
+| Load, s | 13.04, 5.78, 5.58 | 0.9 | 6 to 14 |
+| Cache turnover, s | 2.45, 2.68, 2.59 | 0.45 | 5 to 6 |
+| 720 M accesses, s | 60 | 29 | 2.1 |
+| Final check, s | 9.03, 8.30, 8.10 | 1.1 | 7 to 8 |
+| All four, s | 84.5, 76.8, 76.3 | 31 | 2.5 to 2.7 |
+| A typical query, µs | 100, 69, 62 | 22 | 2.8 to 4.5 |
+| The same, [with no probe](speed-0.8.md), on another machine | 70, 60, 62 | 22 | 2.7 to 3.2 |
+| The p99, µs (bad seconds) | 3,466 (50), 192 (10), 167 (1) | About 60 | 2.8 to 58 |
+| The same, with no probe | 202 (17), 163 (0), 172 (2) | About 60 | 2.7 to 3.4 |
+| Flat out with no probe, M/s | 18.8, 19.2, 19.6 | 25 | 1.3 |
+
+No phase has a long tail. In each, the last thread finished within 1 ms of half of them, and the last server within 2 ms, or 8 in the first run's load. The load's closing flush takes 0.53 to 0.58 s.
+
+| Percent | Who | Computing | Sending | Waiting |
+|---|---|---|---|---|
+| Load | Query threads | 44, 85, 85 | 5, 9, 9 | 51, 6, 6 |
+| | Background | 36, 59, 59 | 16, 36, 36 | 49, 5, 5 |
+| | Servers | 82, 70, 66 | 4, 8, 8 | 15, 22, 27 |
+| Turnover | Query threads | 88–91 | 9–12 | Under 1 |
+| | Background | 60–64 | 22–27 | 10–16 |
+| | Servers | 23–24 | 9–11 | 66–69 |
+| **The 60 s** | **Query threads** | **76, 73, 71** | **22, 24, 25** | **2, 3, 3** |
+| | **Background** | **64, 62, 60** | **30, 28, 27** | **6, 10, 13** |
+| | **Servers** | **32, 29, 28** | **24, 27, 27** | **43, 44, 45** |
+| Check | Query threads | 65–67 | 33–34 | Under 1 |
+| | Background | 31–36 | 6–8 | 56–63 |
+| | Servers | 27–31 | 38–41 | 29–34 |
+
+They wait for [the same things as before](#computing-sending-disk-and-waiting), and none for a disk. The first load was the machine's first, and its servers were 59% in the kernel, presumably touching memory that the host had not backed.
+
+Of queries, 15, 0.8 and 0.3% were late. The first run was often behind, and 16% of its late queries took over 1 ms and are left out.
+
+| Cause | Percent of late queries |
+|---|---|
+| **Its keeper or its sender was in one step for over 45 µs** | **22, 41, 47** |
+| A slow trip, while some server was in such a step | 1, 5, 3 |
+| The long step was upkeep | 2, 2, 2 |
+| Waiting for its keeper's turn | 16, 14, 12 |
+| A take-back | 2, 6, 9 |
+| A backlog before its start | 46, 9, 8 |
+| A repeated or shared read | 1, 14, 11 |
+| Any other slow trip | 7, 4, 3 |
+| Gathering, running, or the way back | 3, 6, 6 |
+
+**The slowest are slowest because all cores stop together, and not for one slow keeper.** This probe looks only at a query's keeper and sender, and so misled us below. [One that watched every thread](shared-stops.md#what-stops-a-query) found 61% of the slowest in or just after a step that most threads shared, and 18% after a lone one. The guest's tick is the largest of those stops.
 
 ## The time, beside the limit
 
@@ -130,7 +182,7 @@ Of queries at 12 M/s, 2.4, 0.5 and 0.7% took over 200 µs. Each is judged by its
 
 ## What to attack first
 
-The gains are not measured.
+This was the plan before the speed work. [Its first item was a wrong guess](shared-stops.md), and [speed-0.8](speed-0.8.md) has what came of all three.
 
 1. **A query's dependence on its slowest keeper.** At 9 M/s the p99 is still 158 µs, so less work alone will not bring it to 120. Long steps, waits for a turn and take-backs make 65 to 79% of the late queries, and the way to the keeper grows from 13 µs to 79. Start with the one keeper that ends a third to three fifths of them: find whether its cause is its hot keys or its core. Then try designs in which a query needs fewer cores. Those also attack the 16% that carrying takes.
 2. **The price of requests, a third of a query thread at 12 M/s.** A send takes 4.5 to 5.1 µs and a receive 1.6 to 1.8 (derived), against 3.3 to 4.1 and 0.9 to 1.6 bare. So the calls have little to give, and it takes fewer of them, or less than the 2.4 to 3.1 µs of user code around each. Gathering and the trip are also 43 to 48 µs of a timely query, where a bare trip with its injected delay takes 18.
@@ -140,7 +192,7 @@ Leave the servers, the disk and the phases' tails alone. The load and the check 
 
 ## Method
 
-[where-the-time-goes.patch](where-the-time-goes.patch) applies to `84c7ec9a`. It reads the clock at each change of step, in every thread and server, and takes its judgement of late queries from [late-queries](late-queries.md). It is racy, and must never ship.
+[where-the-time-goes.patch](where-the-time-goes.patch) applies to `84c7ec9a`, and with `--3way` to `7967b69c`. It reads the clock at each change of step, in every thread and server, and takes its judgement of late queries from [late-queries](late-queries.md). It is racy, and must never ship.
 
 ```sh
 git apply where-the-time-goes.patch    # then build farheap-bench and farheap_cli in build/
